@@ -31,6 +31,12 @@ constexpr Tick get_table_first_tick(uint32_t index) {
   return index * kCongestionIntervalTicks + kCongestionLagTicks;
 }
 
+/// The first tick whose step no longer reads the table, possibly the initial one, that starts at
+/// `first_tick`.
+constexpr Tick get_table_end_tick(Tick first_tick) {
+  return first_tick < kCongestionLagTicks ? kCongestionLagTicks : first_tick + kCongestionIntervalTicks;
+}
+
 /// The step from `tick` reads the last of this many tables; with none, it reads the initial table.
 constexpr uint32_t count_effective_tables(Tick tick) {
   return tick < kCongestionLagTicks ? 0 : (tick - kCongestionLagTicks) / kCongestionIntervalTicks + 1;

@@ -47,8 +47,10 @@ enum class Executor : uint8_t {
   kTables,
   /// Other client reads, whose queue on a slow disk must not delay kRead. It may have a lower priority.
   kLargeRead,
+  /// Route searches for cost slices, which can take longer than a table's lead. Other nodes wait for them.
+  kSearches,
 };
-inline constexpr size_t kExecutorCount = 6;
+inline constexpr size_t kExecutorCount = 7;
 
 /// The oldest unfinished task of an executor.
 struct ComputeTask {

@@ -27,6 +27,9 @@ struct NodeConfig {
   std::vector<NodeId> retired_nodes;
   /// A group of hosts that may be lost together; empty without a label.
   std::string zone{};
+  /// The nodes of a run share their route searches if solving all destinations visits this many anchors,
+  /// which takes about 10 ms. Tests lower it.
+  uint64_t min_shared_anchor_count = 100'000;
 };
 
 class NodeProcess : public Machine {

@@ -42,6 +42,7 @@ ClosedDoors::ClosedDoors(const World& world, const RouteGraph& graph, const Clos
       closed = std::make_shared<const ClosedPatch>(ClosedPatch{std::move(layout), std::move(costs)});
     }
     patches_.emplace(patch, closed);
+    rooms_.insert(graph.patches[patch].room);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -40,6 +41,9 @@ class ClosedDoors {
     return found == patches_.end() ? nullptr : found->second.get();
   }
 
+  /// Whether find_patch has a result for some patch of `room`.
+  bool has_room(uint32_t room) const { return rooms_.contains(room); }
+
   /// Whether a closed door of `surface` is between `from` and `to`.
   bool is_line_blocked(uint32_t surface, const Point2& from, const Point2& to) const;
 
@@ -74,6 +78,7 @@ class ClosedDoors {
   BoxTree tree_;
   std::unique_ptr<const CutGateGraph> graph_;
   std::unordered_map<uint32_t, std::shared_ptr<const ClosedPatch>> patches_;
+  std::set<uint32_t> rooms_;
 };
 
 }  // namespace throng

@@ -15,6 +15,9 @@ class LazyPointer {
   LazyPointer(const LazyPointer&) = delete;
   ~LazyPointer() { std::default_delete<T>()(pointer_.load()); }
 
+  /// Null before the first ensure_value.
+  Element* find_value() const { return pointer_.load(std::memory_order_acquire); }
+
   /// `create()` returns a std::unique_ptr<T>. Threads that race may each call it, and all get the same
   /// result.
   Element* ensure_value(auto&& create) const {

@@ -57,8 +57,10 @@ std::vector<float> compute_passage_capacities(const World& world, const RouteGra
   std::vector<std::span<const uint32_t>> ways_back;
   for (const uint32_t link : links) {
     const auto [source_room, target_room] = get_rooms(link);
-    const auto room_links = std::span(links).first(link_offsets[target_room + 1]).subspan(link_offsets[target_room]);
-    ways_back.emplace_back(std::ranges::equal_range(room_links, std::pair(target_room, source_room), {}, get_rooms));
+    const auto room_links =
+        std::span(links).first(link_offsets[target_room + 1]).subspan(link_offsets[target_room]);
+    ways_back.emplace_back(
+        std::ranges::equal_range(room_links, std::pair(target_room, source_room), {}, get_rooms));
   }
   for (int round = 0; round < kMaxRoundCount; ++round) {
     const std::vector<float> previous = capacities;

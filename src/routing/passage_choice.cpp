@@ -166,9 +166,13 @@ bool PassageChooser::rejoins_queue(const Candidate& own, const Candidate& other)
   // With tolls, the route beyond the free passage can itself avoid the queue that delays the free route.
   const OnwardRoutes& own_routes =
       own.passage == free_route_.passage ? view_.get_onward_routes(destination_, false) : routes_;
-  const uint32_t bottleneck =
+  const Bottleneck bottleneck =
       find_bottleneck(own_routes.get_field(), view_.get_table().tolls, own.anchor, own.wait);
-  return leads_to_bottleneck(routes_.get_field(), other.anchor, bottleneck);
+  auto min_cost = static_cast<float>(own_routes.get_field().get_onward_cost(bottleneck.anchor));
+  // The part of the free passage's delay that the tolls up to the bottleneck do not explain lies beyond it.
+  if (&own_routes != &routes_)
+    min_cost += std::max(static_cast<float>(routes_.compute_delay(own.anchor)) - bottleneck.toll_sum, 0.0F);
+  return leads_to_bottleneck(routes_.get_field(), other.anchor, bottleneck.anchor, min_cost);
 }
 
 PassageChooser::Choice PassageChooser::make_choice(const Candidate& candidate) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -93,27 +94,50 @@ uint64_t read_encoded_cost(ByteReader& reader) {
   return std::min<uint64_t>(reader.read_varint(), kMaxCost / kCostUnit);
 }
 
-std::vector<uint32_t> read_tolls(ByteReader& table_reader, size_t passage_count) {
-  if (table_reader.get_remaining().empty()) return {};
-  ByteReader reader(table_reader.read_bytes(table_reader.read_varint()));
-  std::vector<uint32_t> tolls(reader.get_remaining().empty() ? 0 : passage_count);
+struct Toll {
+  uint32_t passage = 0;
+  uint32_t cost = 0;
+};
+
+/// Ordered by passage.
+using TollList = std::vector<Toll>;
+
+ByteSpan read_toll_bytes(ByteReader& reader) {
+  return reader.get_remaining().empty() ? ByteSpan() : reader.read_bytes(reader.read_varint());
+}
+
+TollList decode_toll_list(ByteSpan bytes, size_t passage_count) {
+  TollList tolls;
+  ByteReader reader(bytes);
   for (uint64_t passage = 0; !reader.get_remaining().empty();) {
     read_passage(reader, passage_count, passage);
-    tolls[passage] = read_encoded_cost(reader) * kCostUnit;
+    tolls.push_back(
+        {static_cast<uint32_t>(passage), static_cast<uint32_t>(read_encoded_cost(reader) * kCostUnit)});
   }
   return tolls;
 }
 
-void append_tolls(Bytes& bytes, std::span<const uint32_t> tolls) {
-  Bytes list;
-  uint64_t last_passage = 0;
-  for (uint64_t passage = 0; passage < tolls.size(); ++passage) {
-    if (tolls[passage] < kMinToll) continue;
-    append_varint(list, passage - std::exchange(last_passage, passage));
-    append_varint(list, encode_cost(static_cast<float>(tolls[passage])));
+Bytes encode_toll_list(const TollList& tolls) {
+  Bytes bytes;
+  uint32_t last_passage = 0;
+  for (const auto& [passage, cost] : tolls) {
+    if (cost < kMinToll) continue;
+    append_varint(bytes, passage - std::exchange(last_passage, passage));
+    append_varint(bytes, encode_cost(static_cast<float>(cost)));
   }
-  append_varint(bytes, list.size());
-  append_bytes(bytes, list);
+  return bytes;
+}
+
+TollList average_tolls(const TollList& first, const TollList& second) {
+  TollList merged;
+  std::ranges::merge(first, second, std::back_inserter(merged), {}, &Toll::passage, &Toll::passage);
+  TollList means;
+  for (const Toll& toll : merged) {
+    if (means.empty() || means.back().passage != toll.passage) means.push_back({toll.passage});
+    means.back().cost += toll.cost;
+  }
+  for (Toll& toll : means) toll.cost /= 2;
+  return means;
 }
 
 }  // namespace
@@ -129,7 +153,7 @@ void add_queue_sample(uint32_t passage, uint32_t distance, float speed_share, ui
 Bytes encode_queue_table(std::span<const KeyedSums::Entry> sums, std::span<const float> capacities,
                          ByteSpan previous_bytes, TollUpdate toll_update) {
   Bytes rows;
-  std::vector<uint32_t> tolls(capacities.size());
+  TollList tolls;
   uint64_t last_row_passage = 0;
   while (!sums.empty()) {
     const uint64_t passage = sums.front().key >> kBinBits;
@@ -143,48 +167,71 @@ Bytes encode_queue_table(std::span<const KeyedSums::Entry> sums, std::span<const
     append_varint(rows, passage - std::exchange(last_row_passage, passage));
     append_varint(rows, row.bin_costs.size());
     for (const uint64_t cost : row.bin_costs) append_varint(rows, cost);
-    tolls[passage] = static_cast<uint32_t>(std::min<float>(row.max_wait, kMaxCost));
+    tolls.push_back(
+        {static_cast<uint32_t>(passage), static_cast<uint32_t>(std::min<float>(row.max_wait, kMaxCost))});
   }
   ByteReader previous(previous_bytes);
-  std::vector<uint32_t> active_tolls = read_tolls(previous, tolls.size());
-  std::vector<uint32_t> announced_tolls = read_tolls(previous, tolls.size());
+  ByteSpan active_tolls = read_toll_bytes(previous);
+  ByteSpan announced_tolls = read_toll_bytes(previous);
+  Bytes new_tolls;
   if (toll_update == TollUpdate::kReplace) {
-    active_tolls = std::move(tolls);
+    active_tolls = new_tolls = encode_toll_list(tolls);
   } else if (toll_update == TollUpdate::kAnnounce) {
     // Old tolls make whole streams swing between two routes unless they are damped.
-    for (size_t passage = 0; passage < announced_tolls.size(); ++passage)
-      tolls[passage] = (tolls[passage] + announced_tolls[passage]) / 2;
-    active_tolls = std::exchange(announced_tolls, std::move(tolls));
+    if (!announced_tolls.empty())
+      tolls = average_tolls(tolls, decode_toll_list(announced_tolls, capacities.size()));
+    new_tolls = encode_toll_list(tolls);
+    active_tolls = std::exchange(announced_tolls, new_tolls);
   }
   Bytes bytes;
-  append_tolls(bytes, active_tolls);
-  append_tolls(bytes, announced_tolls);
+  for (const ByteSpan list : {active_tolls, announced_tolls}) {
+    append_varint(bytes, list.size());
+    append_bytes(bytes, list);
+  }
   if (rows.empty() && bytes == Bytes{0, 0}) return {};
   append_bytes(bytes, rows);
   return bytes;
 }
 
+std::vector<uint32_t> decode_tolls(ByteSpan bytes, size_t passage_count) {
+  std::vector<uint32_t> tolls(passage_count);
+  for (const auto& [passage, cost] : decode_toll_list(bytes, passage_count)) tolls[passage] = cost;
+  return tolls;
+}
+
 QueueTable::QueueTable(ByteSpan bytes, size_t passage_count) {
   ByteReader reader(bytes);
-  tolls = read_tolls(reader, passage_count);
-  announced_tolls = read_tolls(reader, passage_count);
+  append_bytes(toll_bytes, read_toll_bytes(reader));
+  append_bytes(announced_toll_bytes, read_toll_bytes(reader));
+  if (reader.get_remaining().empty()) return;
+  row_blocks_.resize(passage_count / kBlockSize + 1);
   for (uint64_t passage = 0; !reader.get_remaining().empty();) {
+    const uint64_t last_passage = passage;
     read_passage(reader, passage_count, passage);
+    if (!row_offsets_.empty() && passage <= last_passage)
+      throw CorruptDataError("the queue table has passage {} after {}", passage, last_passage);
     const uint64_t bin_count = reader.read_varint();
     if (bin_count > kBinCount) throw CorruptDataError("a row of the queue table has {} bins", bin_count);
-    rows_.resize(passage_count);
-    rows_[passage] = {static_cast<uint32_t>(boundary_costs_.size()), static_cast<uint32_t>(bin_count + 1)};
+    RowBlock& block = row_blocks_[passage / kBlockSize];
+    if (block.row_mask == 0) block.first_row = row_offsets_.size();
+    block.row_mask |= 1U << (passage % kBlockSize);
+    row_offsets_.push_back(boundary_costs_.size());
     boundary_costs_.push_back(0);
     for (uint32_t bin = 0; bin < bin_count; ++bin)
       boundary_costs_.push_back(
           advance_boundary_cost(boundary_costs_.back(), bin, read_encoded_cost(reader)));
   }
+  row_offsets_.push_back(boundary_costs_.size());
 }
 
 float QueueTable::compute_wait(uint32_t passage, float distance) const {
-  if (rows_.empty() || rows_[passage].count == 0) return 0;
+  if (row_blocks_.empty()) return 0;
+  const RowBlock& block = row_blocks_[passage / kBlockSize];
+  const uint32_t bit = 1U << (passage % kBlockSize);
+  if ((block.row_mask & bit) == 0) return 0;
+  const uint32_t row = block.first_row + std::popcount(block.row_mask & (bit - 1));
   const std::span<const float> costs =
-      std::span(boundary_costs_).subspan(rows_[passage].first, rows_[passage].count);
+      std::span(boundary_costs_).first(row_offsets_[row + 1]).subspan(row_offsets_[row]);
   const uint32_t bin = find_bin(distance);
   if (bin + 1 >= costs.size()) return std::max(costs.back() - distance, 0.0F);
   const float share = (distance - get_bin_start(bin)) / (get_bin_start(bin + 1) - get_bin_start(bin));

@@ -34,7 +34,12 @@ enum class TollUpdate : uint8_t {
 Bytes encode_queue_table(std::span<const KeyedSums::Entry> sums, std::span<const float> capacities,
                          ByteSpan previous_bytes, TollUpdate toll_update);
 
-/// How long pedestrians wait in front of each passage, as costs.
+/// By passage: the wait of a pedestrian that joins the end of its queue. `bytes` are those of QueueTable.
+/// Throws CorruptDataError.
+std::vector<uint32_t> decode_tolls(ByteSpan bytes, size_t passage_count);
+
+/// How long pedestrians wait in front of each passage, as costs. Its size follows the number of queues, not
+/// that of the passages.
 class QueueTable {
  public:
   /// Without queues.
@@ -42,30 +47,35 @@ class QueueTable {
   /// Throws CorruptDataError.
   QueueTable(ByteSpan bytes, size_t passage_count);
 
-  bool is_empty() const { return rows_.empty() && tolls.empty(); }
+  bool is_empty() const { return row_offsets_.empty() && toll_bytes.empty(); }
 
   /// The wait of a pedestrian whose route to `passage` costs `distance`.
   float compute_wait(uint32_t passage, float distance) const;
 
-  /// By passage: the wait of a pedestrian that joins the end of its queue. Empty when all are zero.
-  std::vector<uint32_t> tolls;
-  /// The tolls of a later table, whose routes can be solved meanwhile.
-  std::vector<uint32_t> announced_tolls;
+  /// The encoded tolls; empty when all are zero.
+  Bytes toll_bytes;
+  /// Those of a later table, whose routes can be solved meanwhile.
+  Bytes announced_toll_bytes;
   /// The routes under each; null where it is empty.
   std::shared_ptr<const TolledRoutes> routes;
   std::shared_ptr<const TolledRoutes> announced_routes;
+  /// The tolls of `routes`, or empty.
+  std::span<const uint32_t> tolls;
   /// Only in the table of tick 0: those by which pedestrians review their passages before their first step.
   std::vector<QueueTable> initial_rounds;
 
  private:
-  /// A range of `boundary_costs_`.
-  struct Row {
-    uint32_t first = 0;
-    uint32_t count = 0;
+  /// Tells which of kBlockSize consecutive passages have a row.
+  struct RowBlock {
+    uint32_t row_mask = 0;
+    /// The index of the first of those rows.
+    uint32_t first_row = 0;
   };
+  static constexpr uint32_t kBlockSize = 32;
 
-  /// By passage; empty when nobody waits.
-  std::vector<Row> rows_;
+  /// Both are empty when nobody waits. Row i is `boundary_costs_` from row_offsets_[i] up to the next offset.
+  std::vector<RowBlock> row_blocks_;
+  std::vector<uint32_t> row_offsets_;
   /// The cost, walking included, of passing from each boundary of the distance bins.
   std::vector<float> boundary_costs_;
 };

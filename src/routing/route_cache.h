@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -11,6 +12,7 @@
 #include "routing/onward_routes.h"
 #include "routing/patch_routes.h"
 #include "routing/queue_table.h"
+#include "routing/route_states.h"
 #include "routing/sidewalk_graph.h"
 #include "world/world.h"
 
@@ -20,6 +22,13 @@ namespace throng {
 /// each `tick` only tells which entries are old.
 class RouteCache {
  public:
+  /// A destination whose routes a step has read.
+  struct Use {
+    RouteTarget destination;
+    bool has_tolls = false;
+    Tick tick = 0;
+  };
+
   /// `world` outlives the cache.
   explicit RouteCache(const World& world);
 
@@ -29,12 +38,16 @@ class RouteCache {
   /// As compiled; ClosedDoors::get_graph has the anchors of a closure state.
   const RouteGraph& get_graph() const { return graph_; }
   const SidewalkGraph& get_sidewalks() const { return sidewalks_; }
+  const FieldContext& get_field_context() const { return field_context_; }
+
+  /// The result of list_usual_destinations, with one element for those that share a search.
+  std::span<const UsualDestination> get_destinations() const { return destinations_; }
 
   /// The one copy of `state` that lives as long as the cache.
-  const ClosureState& intern_state(const ClosureState& state);
+  const ClosureState& intern_state(const ClosureState& state) { return states_.intern_state(state); }
 
   /// It lives as long as the cache.
-  const ClosedDoors& get_closed_doors(const ClosureState& state);
+  const ClosedDoors& get_closed_doors(const ClosureState& state) { return states_.get_closed_doors(state); }
 
   /// The free-walking routes from `patch`.
   std::shared_ptr<const PatchRoutes> get_routes(const RouteTarget& destination, uint32_t patch,
@@ -43,23 +56,26 @@ class RouteCache {
   /// The result of compute_passage_capacities.
   std::shared_ptr<const std::vector<float>> get_capacities(const ClosureState& state);
 
-  /// The routes under `tolls`; one object for all tables with equal tolls. Null if `tolls` is empty.
-  std::shared_ptr<const TolledRoutes> share_tolled_routes(const std::vector<uint32_t>& tolls);
+  /// The routes under `toll_bytes`; one object for all tables with equal ones. Null if they are empty. Throws
+  /// CorruptDataError.
+  std::shared_ptr<const TolledRoutes> share_tolled_routes(const Bytes& toll_bytes);
 
   /// The routes to an exit set or a zone under the tolls of `routes`, or under none if it is null. The result
-  /// is valid as long as `routes`.
+  /// is valid as long as `routes`. It searches nothing until it is read.
   std::shared_ptr<const OnwardRoutes> get_onward_routes(const RouteTarget& destination,
                                                         const TolledRoutes* routes, const ClosureState& state,
                                                         Tick tick);
 
-  /// Notes that a step has read the tolled routes to `destination`.
-  void record_use(const RouteTarget& destination, Tick tick);
-  /// The destinations of record_use from `first_tick` on.
-  std::vector<RouteTarget> list_used_destinations(Tick first_tick);
+  void record_use(const Use& use);
+  /// The last use of each kind from `first_tick` on.
+  std::vector<Use> list_uses(Tick first_tick);
+
+  /// Whether the process gets the costs to get_destinations() as slices.
+  std::atomic<bool> has_shared_searches = false;
 
  private:
-  /// The values for the last few closure states. An event's step reads two, and threads are at different
-  /// ticks.
+  /// The values for the last few closure states, and any others that are still held elsewhere. An event's
+  /// step reads two, and threads are at different ticks.
   template <typename Value>
   class StateValues {
    public:
@@ -70,35 +86,39 @@ class RouteCache {
     mutable std::mutex mutex_;
     /// The newest first.
     mutable std::array<std::pair<const ClosureState*, std::shared_ptr<const Value>>, 3> values_;
+    mutable std::vector<std::pair<const ClosureState*, std::weak_ptr<const Value>>> older_values_;
   };
 
+  void add_destinations();
   RouteQuery make_query(const RouteTarget& destination, const ClosureState& state,
                         std::span<const uint32_t> tolls);
   /// The equivalent of `destination` whose gap is that of a gate, so that similar bodies share a search.
-  RouteTarget normalize_gap(RouteTarget destination);
-  std::shared_ptr<const EntryCosts> get_free_costs(const RouteTarget& destination, const ClosureState& state,
-                                                   Tick tick);
+  RouteTarget normalize_gap(RouteTarget destination) const;
+  /// `key` is that of a result of normalize_gap.
+  const FieldArea& find_area(uint64_t key) const;
 
   uint64_t id_;
   const World& world_;
   RouteGraph graph_;
   SidewalkGraph sidewalks_;
   /// Each Anchor::gap_mm and squeeze_gap_mm, sorted.
-  LazyPointer<std::vector<uint16_t>> gaps_mm_;
+  std::vector<uint16_t> gaps_mm_;
+  PatchIndex patch_index_;
+  FieldContext field_context_;
+  std::vector<UsualDestination> destinations_;
+  /// That of each of `destinations_`, then an unbounded one for all others.
+  std::deque<FieldArea> areas_;
+  RouteStates states_;
   ExpiringMap<RoutesKey, PatchLayout, 300> layouts_;
   ExpiringMap<RoutesKey, StateValues<PatchRoutes>, 300> routes_;
   /// Kept until slow walkers have reached their next patch.
-  ExpiringMap<RoutesKey, StateValues<EntryCosts>, 6000> free_costs_;
-  ExpiringMap<RoutesKey, StateValues<OnwardRoutes>, 600> free_onward_routes_;
+  ExpiringMap<RoutesKey, StateValues<OnwardRoutes>, 6000> free_routes_;
   StateValues<std::vector<float>> capacities_;
-  /// Guards the members below.
-  std::mutex mutex_;
-  std::deque<ClosureState> states_;
-  std::map<const ClosureState*, ClosedDoors> closed_doors_;
-  ClosedDoors::PatchStore closed_patches_;
+  std::mutex toll_mutex_;
   std::vector<std::weak_ptr<const TolledRoutes>> tolled_routes_;
-  /// By key: a destination and the tick of its last use.
-  std::map<uint64_t, std::pair<RouteTarget, Tick>> used_destinations_;
+  std::mutex use_mutex_;
+  /// By the key of the destination, plus 1 with tolls.
+  std::map<uint64_t, Use> uses_;
 };
 
 }  // namespace throng

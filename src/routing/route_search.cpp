@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "routing/cost_field.h"
 #include "spatial/plane.h"
 
 namespace throng {
@@ -329,6 +330,17 @@ std::optional<std::vector<PortRoute>> search_passage(const RouteQuery& query, ui
   return is_covered ? std::optional(std::move(routes)) : std::nullopt;
 }
 
+/// Searches until it is complete, or until `is_sufficient(labels, front_cost)`.
+EntryCosts search_destination(const World& world, const RouteQuery& query, auto&& is_sufficient) {
+  SearchLabels labels;
+  BackwardSearch search(query, labels);
+  for (const uint32_t anchor : list_destination_anchors(world, query)) search.add_arrival(anchor);
+  while (search.get_front_cost() != kInfiniteCost && !is_sufficient(labels, search.get_front_cost()))
+    search.expand_patches(kPatchBatchSize);
+  for (uint32_t& cost : labels.entry_costs) cost &= ~kPassedBit;
+  return std::move(labels.entry_costs);
+}
+
 }  // namespace
 
 std::vector<uint32_t> list_destination_anchors(const World& world, const RouteQuery& query) {
@@ -357,12 +369,37 @@ std::vector<uint32_t> list_destination_anchors(const World& world, const RouteQu
 }
 
 EntryCosts solve_entry_costs(const World& world, const RouteQuery& query) {
-  SearchLabels labels;
-  BackwardSearch search(query, labels);
-  for (const uint32_t anchor : list_destination_anchors(world, query)) search.add_arrival(anchor);
-  while (search.get_front_cost() != kInfiniteCost) search.expand_patches(kPatchBatchSize);
-  for (uint32_t& cost : labels.entry_costs) cost &= ~kPassedBit;
-  return std::move(labels.entry_costs);
+  return search_destination(world, query, [](const SearchLabels&, uint32_t) { return false; });
+}
+
+EntryCosts solve_goal_costs(const World& world, const RouteQuery& query, std::span<const uint32_t> goals) {
+  return search_destination(world, query, [&](const SearchLabels& labels, uint32_t front_cost) {
+    while (!goals.empty() && (labels.entry_costs[goals.front()] & ~kPassedBit) < front_cost)
+      goals = goals.subspan(1);
+    return goals.empty();
+  });
+}
+
+std::vector<uint32_t> list_next_anchors(const RouteQuery& query, const EntryCosts& entry_costs) {
+  std::vector<uint32_t> next_anchors(entry_costs.size(), kNoIndex);
+  for (uint32_t index = 0; index < query.graph.patches.size(); ++index) {
+    const uint32_t first_anchor = query.graph.patches[index].first_anchor;
+    const size_t anchor_count = query.graph.patches[index].anchor_count;
+    const uint32_t* const costs = entry_costs.data() + first_anchor;
+    uint32_t* const nexts = next_anchors.data() + first_anchor;
+    // Descending, so that the first of equally cheap anchors wins.
+    for (uint32_t offset = anchor_count; offset-- > 0;) {
+      const Anchor& exit = query.graph.anchors[first_anchor + offset];
+      const uint32_t exit_cost = compute_exit_cost(query, exit, entry_costs[exit.twin]);
+      if (exit_cost == kInfiniteCost) continue;
+      const uint32_t* const legs = get_anchor_costs(query, index) + offset * anchor_count;
+      for (size_t from = 0; from < anchor_count; ++from) {
+        const bool is_best = (exit_cost + legs[from] == costs[from]) & (costs[from] != kInfiniteCost);
+        nexts[from] = is_best ? first_anchor + offset : nexts[from];
+      }
+    }
+  }
+  return next_anchors;
 }
 
 std::vector<PortRoute> find_routes_to_passage(const RouteQuery& query, uint32_t patch) {
@@ -371,15 +408,34 @@ std::vector<PortRoute> find_routes_to_passage(const RouteQuery& query, uint32_t 
   return std::move(routes).value_or(std::vector<PortRoute>());
 }
 
+RouteField::PatchCosts RouteField::get_patch_costs(uint32_t patch) const {
+  if (field_ == nullptr)
+    return {entry_costs_.data(), query_.graph.get_anchors(query_.graph.patches[patch]).data()};
+  const std::optional<PatchCosts> costs = field_->find_patch_costs(patch);
+  return costs ? *costs : field_->solve_missing_patch(patch);
+}
+
+uint32_t RouteField::get_cost_beyond(uint32_t anchor) const {
+  const Anchor& record = query_.graph.anchors[anchor];
+  if (field_ == nullptr) return entry_costs_[record.twin] & ~kPassedBit;
+  std::optional<PatchCosts> costs = field_->find_patch_costs(record.patch);
+  if (!costs) {
+    if (const std::optional<RouteLink> link = field_->find_link(anchor)) return link->cost;
+    costs = field_->solve_missing_patch(record.patch);
+  }
+  return costs->get_cost_beyond(anchor - query_.graph.patches[record.patch].first_anchor);
+}
+
 uint32_t RouteField::get_onward_cost(uint32_t anchor) const {
   const Anchor& record = query_.graph.anchors[anchor];
-  const uint32_t entry_cost = entry_costs_[record.twin] & ~kPassedBit;
+  const uint32_t entry_cost = get_cost_beyond(anchor);
   return is_passable(query_, record, entry_cost) ? add_penalty(query_, record, entry_cost) : kInfiniteCost;
 }
 
 bool RouteField::is_turning_back(uint32_t anchor) const {
   const uint32_t twin = query_.graph.anchors[anchor].twin;
-  return compute_exit_cost(query_, query_.graph.anchors[twin], entry_costs_[anchor]) < entry_costs_[twin];
+  return compute_exit_cost(query_, query_.graph.anchors[twin], get_cost_beyond(twin)) <
+         get_cost_beyond(anchor);
 }
 
 bool RouteField::is_crossing(uint32_t anchor) const {
@@ -387,13 +443,13 @@ bool RouteField::is_crossing(uint32_t anchor) const {
   return query_.graph.is_barrier(passage) || (passage != kNoIndex && get_onward_cost(anchor) == 0);
 }
 
-RouteField::BestExit RouteField::find_best_exit(const Patch& patch, const uint32_t* legs,
+RouteField::BestExit RouteField::find_best_exit(const Patch& patch, PatchCosts costs, const uint32_t* legs,
                                                 size_t stride) const {
   BestExit best;
   for (uint32_t offset = 0; offset < patch.anchor_count; ++offset) {
+    const uint32_t entry_cost = costs.get_cost_beyond(offset);
+    if (entry_cost >= best.cost || entry_cost + legs[offset * stride] >= best.cost) continue;
     const Anchor& anchor = query_.graph.anchors[patch.first_anchor + offset];
-    const uint32_t entry_cost = entry_costs_[anchor.twin] & ~kPassedBit;
-    if (entry_cost + legs[offset * stride] >= best.cost) continue;
     const uint32_t cost = compute_exit_cost(query_, anchor, entry_cost) + legs[offset * stride];
     if (cost < best.cost) best = {cost, patch.first_anchor + offset};
   }
@@ -402,11 +458,14 @@ RouteField::BestExit RouteField::find_best_exit(const Patch& patch, const uint32
 
 uint32_t RouteField::find_next_anchor(uint32_t anchor) const {
   const uint32_t twin = query_.graph.anchors[anchor].twin;
-  if (entry_costs_[twin] == 0) return kNoIndex;
-  const Patch& patch = query_.graph.patches[query_.graph.anchors[twin].patch];
-  return find_best_exit(
-             patch, get_anchor_costs(query_, query_.graph.anchors[twin].patch) + (twin - patch.first_anchor),
-             patch.anchor_count)
+  const uint32_t index = query_.graph.anchors[twin].patch;
+  if (field_ != nullptr && !field_->find_patch_costs(index)) {
+    if (const std::optional<RouteLink> link = field_->find_link(anchor)) return link->next_anchor;
+  }
+  if (const uint32_t cost = get_cost_beyond(anchor); cost == 0 || cost == kInfiniteCost) return kNoIndex;
+  const Patch& patch = query_.graph.patches[index];
+  return find_best_exit(patch, get_patch_costs(index),
+                        get_anchor_costs(query_, index) + (twin - patch.first_anchor), patch.anchor_count)
       .anchor;
 }
 
@@ -422,7 +481,7 @@ RouteField::BestExit RouteField::find_next_exit(const Port& port) const {
   const size_t row = size_t{port.twin - patch.first_port} * patch.anchor_count;
   const ClosedPatch* closed = query_.closed_doors.find_patch(graph.ports[port.twin].patch);
   return find_best_exit(
-      patch,
+      patch, get_patch_costs(graph.ports[port.twin].patch),
       closed != nullptr ? &closed->costs.port_costs[row] : &graph.port_costs[patch.first_port_cost + row], 1);
 }
 

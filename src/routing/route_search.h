@@ -11,6 +11,8 @@
 
 namespace throng {
 
+class CostField;
+
 /// Everything that the costs of routes depend on.
 struct RouteQuery {
   const RouteGraph& graph;
@@ -31,6 +33,13 @@ std::vector<uint32_t> list_destination_anchors(const World& world, const RouteQu
 /// Solves the whole graph for a destination that is not a passage.
 EntryCosts solve_entry_costs(const World& world, const RouteQuery& query);
 
+/// The same, but ends once the anchors `goals` have their costs. Only the costs up to the greatest of those
+/// are exact; the others are greater than that.
+EntryCosts solve_goal_costs(const World& world, const RouteQuery& query, std::span<const uint32_t> goals);
+
+/// By anchor: RouteField::find_next_anchor of its twin, for the result of solve_entry_costs.
+std::vector<uint32_t> list_next_anchors(const RouteQuery& query, const EntryCosts& entry_costs);
+
 /// The route that leaves a patch through one port.
 struct PortRoute {
   uint32_t cost = kInfiniteCost;
@@ -48,10 +57,28 @@ std::vector<PortRoute> find_routes_to_passage(const RouteQuery& query, uint32_t 
 /// Reads the routes that solved entry costs describe.
 class RouteField {
  public:
+  /// The entry costs of the twins of one patch's anchors.
+  struct PatchCosts {
+    /// `offset` counts from the patch's first anchor.
+    uint32_t get_cost_beyond(uint32_t offset) const {
+      return costs[anchors != nullptr ? anchors[offset].twin : offset] & kInfiniteCost;
+    }
+
+    /// With the patch's `anchors`, the entry costs of the whole graph; otherwise by offset.
+    const uint32_t* costs = nullptr;
+    const Anchor* anchors = nullptr;
+  };
+
   RouteField(const RouteQuery& query, std::span<const uint32_t> entry_costs)
       : query_(query), entry_costs_(entry_costs) {}
+  RouteField(const RouteQuery& query, const CostField& field) : query_(query), field_(&field) {}
 
   const RouteGraph& get_graph() const { return query_.graph; }
+
+  PatchCosts get_patch_costs(uint32_t patch) const;
+
+  /// The entry cost of the twin of `anchor`.
+  uint32_t get_cost_beyond(uint32_t anchor) const;
 
   /// The cost from beyond `anchor`, without its toll; kInfiniteCost if it is impassable.
   uint32_t get_onward_cost(uint32_t anchor) const;
@@ -79,13 +106,15 @@ class RouteField {
     uint32_t anchor = kNoIndex;
   };
 
-  /// `legs[i * stride]` is the cost to anchor i of `patch`.
-  BestExit find_best_exit(const Patch& patch, const uint32_t* legs, size_t stride) const;
+  /// `legs[i * stride]` is the cost to anchor i of `patch`, which has `costs`.
+  BestExit find_best_exit(const Patch& patch, PatchCosts costs, const uint32_t* legs, size_t stride) const;
   /// The route from beyond `port`, which is passable and no arrival.
   BestExit find_next_exit(const Port& port) const;
 
   RouteQuery query_;
+  /// It reads `field_` unless that is null.
   std::span<const uint32_t> entry_costs_;
+  const CostField* field_ = nullptr;
 };
 
 }  // namespace throng

@@ -66,7 +66,7 @@ const OnwardRoutes& RouteView::get_onward_routes(const RouteTarget& destination,
   }
   std::shared_ptr<const OnwardRoutes>& routes = onward_routes_[destination.get_key() | (has_tolls ? 1 : 0)];
   if (routes == nullptr) {
-    if (has_tolls) cache_->record_use(destination, tick_);
+    cache_->record_use({destination, has_tolls, tick_});
     routes =
         cache_->get_onward_routes(destination, has_tolls ? tolled_routes_.get() : nullptr, *state_, tick_);
   }

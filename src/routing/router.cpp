@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <map>
 #include <utility>
 
 #include "entity/congestion_schedule.h"
@@ -34,33 +33,15 @@ constexpr uint32_t kMinThinnedAgentCount = 500000;
 constexpr uint32_t kThinningFactor = 4;
 /// It joins a queue this long before its pre-movement ends.
 constexpr Tick kQueueLeadTicks = 300;
-/// The tolls change as often as solving all destinations visits at most this many anchors per table.
-constexpr uint64_t kMaxAnchorsPerTable = 2 << 20;
+/// The tolls change as often as the searches of a whole cluster visit at most this many anchors per table, or
+/// kSolvedAnchorsPerAgent for each agent, and no single node more than kMaxAnchorsPerSolver: about 10 ms.
+constexpr uint64_t kMinAnchorsPerTable = 2 << 20;
+constexpr uint64_t kSolvedAnchorsPerAgent = 2;
+constexpr uint64_t kMaxAnchorsPerSolver = 200'000;
 /// Tolls that changed less often would be too old to use, so such a world has none.
 constexpr uint32_t kMaxTollPeriod = 32;
 /// A destination is solved in advance if a step has read it this long before a table takes effect.
 constexpr Tick kRecentUseTicks = 12 * kCongestionLagTicks;
-/// From this size of the graph on, one search takes longer than a tick, and a whole cluster waits for a node
-/// that meets a new destination. So every process solves all destinations ahead.
-constexpr size_t kMinPresolvedAnchorCount = 80'000;
-
-/// The destinations that pedestrians have while nothing is closed.
-std::vector<RouteTarget> list_usual_destinations(const Population& population) {
-  std::map<uint64_t, RouteTarget> destinations;
-  for (const Cohort& cohort : population.cohorts) {
-    if (cohort.kind == Cohort::Kind::kVehicleFlow) continue;
-    const auto add_destination = [&](RouteTarget::Kind kind, uint32_t index) {
-      const RouteTarget destination = {index, static_cast<uint16_t>(compute_min_gap_mm(cohort.max_radius_mm)),
-                                       kind};
-      destinations.emplace(destination.get_key(), destination);
-    };
-    add_destination(RouteTarget::Kind::kExitSet, cohort.exit_set);
-    for (const Via& via : population.get_vias(cohort)) add_destination(RouteTarget::Kind::kZone, via.zone);
-  }
-  std::vector<RouteTarget> result;
-  for (const auto& [key, destination] : destinations) result.push_back(destination);
-  return result;
-}
 
 /// Every process predicts the initial queues by itself, so it does only up to this many pedestrians and
 /// anchors.
@@ -141,7 +122,10 @@ Router::Router(std::shared_ptr<const World> world, const RunDefinition& definiti
       seed_(definition.seed),
       schedule_(definition),
       cache_(std::make_shared<RouteCache>(*world_)) {
-  toll_period_ += count_solved_anchors() / kMaxAnchorsPerTable;
+  const uint64_t anchors_per_table =
+      std::max(kMinAnchorsPerTable, kSolvedAnchorsPerAgent * world_->get_population().agent_count);
+  toll_period_ += std::max(count_solved_anchors() / anchors_per_table,
+                           cache_->get_graph().anchors.size() / kMaxAnchorsPerSolver);
   for (const Via& via : world_->get_population().vias) expiry_ticks_.push_back(via.until);
   std::ranges::sort(expiry_ticks_);
 }
@@ -153,7 +137,19 @@ Router::Router(const Router& base, const RunDefinition& definition) : Router(bas
 Router::~Router() = default;
 
 uint64_t Router::count_solved_anchors() const {
-  return count_destinations(*world_) * cache_->get_graph().anchors.size();
+  return sum_area_counts(*world_, get_destinations(), cache_->get_graph().anchors.size());
+}
+
+std::span<const UsualDestination> Router::get_destinations() const {
+  return cache_->get_destinations();
+}
+
+const FieldContext& Router::get_field_context() const {
+  return cache_->get_field_context();
+}
+
+void Router::share_searches() const {
+  cache_->has_shared_searches = true;
 }
 
 void Router::review_initial_passages(uint32_t round, const QueueTable& table, std::span<Entity> entities,
@@ -169,7 +165,9 @@ QueueTable Router::predict_initial_table(const std::function<std::vector<Entity>
   uint64_t agent_count = 0;
   for (const Cohort& cohort : world_->get_population().cohorts)
     agent_count += cohort.kind == Cohort::Kind::kGroup ? cohort.count : 0;
-  if (agent_count > kMaxPredictedAgentCount || count_solved_anchors() > kMaxPredictedAnchorCount) return {};
+  if (agent_count > kMaxPredictedAgentCount ||
+      count_destinations(*world_) * cache_->get_graph().anchors.size() > kMaxPredictedAnchorCount)
+    return {};
   std::vector<Entity> entities = create_entities();
   RouteWorkspace workspace;
   ThreadPool pool(1);
@@ -262,33 +260,72 @@ Bytes Router::encode_table(uint32_t index, std::span<const KeyedSums::Entry> sum
 
 QueueTable Router::load_table(Tick first_tick, ByteSpan bytes, ThreadPool& pool) const {
   QueueTable table(bytes, cache_->get_graph().passages.size());
-  table.routes = cache_->share_tolled_routes(table.tolls);
-  table.announced_routes = cache_->share_tolled_routes(table.announced_tolls);
-  std::vector<RouteTarget> destinations =
-      cache_->list_used_destinations(first_tick - std::min(first_tick, kRecentUseTicks));
-  const auto solve_routes = [&](const TolledRoutes* routes, Tick tick) {
-    if (routes == nullptr) return;
-    const ClosureState& state = cache_->intern_state(schedule_.get_state(tick));
-    pool.run_loop(destinations.size(), [&](size_t index, size_t) {
-      cache_->get_onward_routes(destinations[index], routes, state, first_tick);
-    });
-  };
-  solve_routes(table.routes.get(), first_tick);
-  solve_routes(table.routes.get(), first_tick + kCongestionIntervalTicks - 1);
-  // Each table of a period adds an equal share of the destinations for the tolls of the next period.
-  const uint32_t elapsed_count = (count_effective_tables(first_tick) - 1) % toll_period_;
-  const auto keep_share = [&](std::vector<RouteTarget>& all) {
-    all.resize(all.size() * (elapsed_count + 1) / toll_period_);
-  };
-  keep_share(destinations);
-  if (cache_->get_graph().anchors.size() >= kMinPresolvedAnchorCount) {
-    std::vector<RouteTarget> usual_destinations = list_usual_destinations(world_->get_population());
-    keep_share(usual_destinations);
-    destinations.insert(destinations.end(), usual_destinations.begin(), usual_destinations.end());
+  table.routes = cache_->share_tolled_routes(table.toll_bytes);
+  if (table.routes != nullptr) table.tolls = table.routes->get_tolls();
+  table.announced_routes = cache_->share_tolled_routes(table.announced_toll_bytes);
+  const std::vector<FieldKind> kinds = list_field_kinds(table, first_tick);
+  for (const FieldKind& kind : kinds) {
+    if (!table.is_empty() && !kind.is_announced) cache_->get_capacities(*kind.state);
   }
-  solve_routes(table.announced_routes.get(),
-               first_tick + (toll_period_ - elapsed_count) * kCongestionIntervalTicks);
+  std::vector<std::shared_ptr<const OnwardRoutes>> used_routes;
+  for (const RouteCache::Use& use : cache_->list_uses(first_tick - std::min(first_tick, kRecentUseTicks))) {
+    if (cache_->has_shared_searches && !use.destination.is_squeezing) continue;
+    for (const FieldKind& kind : kinds) {
+      if ((use.has_tolls || kind.routes == nullptr) && is_field_due(kind, use.destination, first_tick))
+        used_routes.push_back(
+            cache_->get_onward_routes(use.destination, kind.routes, *kind.state, first_tick));
+    }
+  }
+  pool.run_loop(used_routes.size(),
+                [&](size_t index, size_t) { used_routes[index]->get_costs().solve_area(); });
   return table;
+}
+
+std::vector<Router::FieldKind> Router::list_field_kinds(const QueueTable& table, Tick first_tick) const {
+  std::vector<FieldKind> kinds;
+  const auto add_kind = [&](const TolledRoutes* routes, Tick state_tick, Tick read_tick, bool is_announced) {
+    kinds.push_back(
+        {routes, &cache_->intern_state(schedule_.get_state(state_tick)), read_tick, is_announced});
+  };
+  const std::vector<ClosureSchedule::Phase>& phases = schedule_.get_phases();
+  const uint32_t first_phase = schedule_.find_phase(first_tick);
+  // The step of an event compares its routes with those of the previous state.
+  if (first_phase > 0 && phases[first_phase].first_tick == first_tick)
+    add_kind(nullptr, first_tick - 1, first_tick, false);
+  const uint32_t last_phase = schedule_.find_phase(get_table_end_tick(first_tick) - 1);
+  for (uint32_t phase = first_phase; phase <= last_phase; ++phase) {
+    const Tick tick = std::max(first_tick, phases[phase].first_tick);
+    add_kind(nullptr, tick, tick, false);
+    if (table.routes != nullptr) add_kind(table.routes.get(), tick, tick, false);
+  }
+  if (table.announced_routes != nullptr) {
+    const Tick tick = first_tick + (toll_period_ - get_period_offset(first_tick)) * kCongestionIntervalTicks;
+    add_kind(nullptr, tick, tick, true);
+    add_kind(table.announced_routes.get(), tick, tick, true);
+  }
+  return kinds;
+}
+
+uint32_t Router::get_period_offset(Tick first_tick) const {
+  return (count_effective_tables(first_tick) - 1) % toll_period_;
+}
+
+bool Router::is_field_due(const FieldKind& kind, const RouteTarget& destination, Tick first_tick) const {
+  return !kind.is_announced || destination.index % toll_period_ == get_period_offset(first_tick);
+}
+
+std::vector<TableField> Router::list_fields(const QueueTable& table, Tick first_tick) const {
+  std::vector<TableField> fields;
+  const std::span<const UsualDestination> destinations = get_destinations();
+  for (const FieldKind& kind : list_field_kinds(table, first_tick)) {
+    for (uint32_t index = 0; index < destinations.size(); ++index) {
+      if (!is_field_due(kind, destinations[index].target, first_tick)) continue;
+      const auto routes =
+          cache_->get_onward_routes(destinations[index].target, kind.routes, *kind.state, first_tick);
+      fields.push_back({index, kind.first_tick, {routes, &routes->get_costs()}});
+    }
+  }
+  return fields;
 }
 
 void Router::record_crowding(Entity& agent, uint32_t neighbor_count) {

@@ -22,6 +22,11 @@ namespace throng {
 
 class QueueTable;
 class RouteCache;
+class TolledRoutes;
+struct FieldContext;
+struct RouteTarget;
+struct TableField;
+struct UsualDestination;
 
 /// Caches that one thread reuses between calls, with any router. They never affect results.
 class RouteWorkspace {
@@ -63,6 +68,19 @@ class Router {
   /// destinations that recent steps have read. Throws CorruptDataError.
   QueueTable load_table(Tick first_tick, ByteSpan bytes, ThreadPool& pool) const;
 
+  /// From now on, load_table leaves the fields of list_fields to the caller, who fills them with slices.
+  void share_searches() const;
+
+  /// The fields of all usual destinations for the steps under `table`, and those whose turn it is to be
+  /// solved for the announced tolls. The list is a function of the definition and the table, and each field
+  /// without tolls precedes those with them. The fields are valid as long as `table`.
+  std::vector<TableField> list_fields(const QueueTable& table, Tick first_tick) const;
+
+  std::span<const UsualDestination> get_destinations() const;
+  const FieldContext& get_field_context() const;
+  /// The work of solving every usual destination under new tolls, in anchors.
+  uint64_t count_solved_anchors() const;
+
   /// The table in force before the first sampled one. In a small world it holds the queues that the initial
   /// entities, which `create_entities` returns, will form once they have spread over the passages.
   QueueTable predict_initial_table(const std::function<std::vector<Entity>()>& create_entities) const;
@@ -86,11 +104,25 @@ class Router {
   uint32_t compute_remaining_distance(Tick tick, const Entity& agent, RouteWorkspace& workspace) const;
 
  private:
+  /// A set of tolls and closures for which a table needs routes.
+  struct FieldKind {
+    /// Null without tolls.
+    const TolledRoutes* routes = nullptr;
+    const ClosureState* state = nullptr;
+    Tick first_tick = 0;
+    /// Whether it is for the next toll period.
+    bool is_announced = false;
+  };
+
   /// One of QueueTable::initial_rounds, for `entities` that have been steered at tick 0.
   void review_initial_passages(uint32_t round, const QueueTable& table, std::span<Entity> entities,
                                RouteWorkspace& workspace) const;
-  /// The work of solving every destination, in anchors.
-  uint64_t count_solved_anchors() const;
+  std::vector<FieldKind> list_field_kinds(const QueueTable& table, Tick first_tick) const;
+  /// The number of tables from the start of its toll period to the sampled one that is in force from
+  /// `first_tick`.
+  uint32_t get_period_offset(Tick first_tick) const;
+  /// Each table of a toll period solves an equal share of the destinations for the next period.
+  bool is_field_due(const FieldKind& kind, const RouteTarget& destination, Tick first_tick) const;
 
   Router(const Router&) = default;
 

@@ -26,7 +26,8 @@ ProcessEnvironment::ProcessEnvironment(const Endpoint& listen_endpoint,
   for (size_t index = 0; index < kExecutorCount; ++index) {
     executors_.at(index) = std::make_unique<asio::thread_pool>(1);
     asio::post(*executors_.at(index), [executor = static_cast<Executor>(index), index] {
-      constexpr std::array kThreadNames = {"compute", "disk", "read", "small-read", "tables", "large-read"};
+      constexpr std::array kThreadNames = {"compute", "disk",       "read",    "small-read",
+                                           "tables",  "large-read", "searches"};
       ::pthread_setname_np(::pthread_self(), kThreadNames.at(index));
       if (executor == Executor::kRead || executor == Executor::kTables || executor == Executor::kLargeRead)
         lower_thread_priority();

@@ -49,7 +49,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "stale_congestion_table": (
         "protocol/node/execution/table_cache.cpp",
-        [("!entry->second.table) return nullptr;", "!entry->second.table) return recent_table_;")],
+        [("(table == nullptr) return nullptr;", "(table == nullptr) return recent_table_;")],
     ),
     "recovery_without_congestion_tables": (
         "protocol/coordinator/execution/generation_controller.cpp",

@@ -6,6 +6,7 @@
 #include "compiler/disjoint_sets.h"
 #include "routing/carriageway.h"
 #include "routing/route_graph.h"
+#include "routing/usual_destinations.h"
 #include "world/mesh_walk.h"
 
 namespace throng {
@@ -132,8 +133,7 @@ std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<CellLink> links,
     box.add_box(boxes[high]);
     const uint32_t edge_count = edge_counts[low] + edge_counts[high];
     const bool is_small =
-        edge_count <= kMaxPatchEdgeCount &&
-        measure_box_extent(box) <= resolution.max_patch_extent_mm;
+        edge_count <= kMaxPatchEdgeCount && measure_box_extent(box) <= resolution.max_patch_extent_mm;
     // A connector is one patch, so that each of its gates is at one of its ends.
     if (low == high || (!is_small && mesh.surfaces[mesh.cells[low].surface].kind == Surface::Kind::kLevel))
       continue;
@@ -145,7 +145,8 @@ std::vector<uint32_t> merge_cells(const Mesh& mesh, std::vector<CellLink> links,
 }
 
 /// Merges the patches at the gates `links` into rooms of up to `max_extent_mm`, and returns the room of each
-/// cell. A larger patch is a room by itself. The bound keeps a pedestrian's choice of a passage local (journal/distributed-routes.md).
+/// cell. A larger patch is a room by itself. The bound keeps a pedestrian's choice of a passage local
+/// (journal/distributed-routes.md).
 std::vector<uint32_t> merge_patches(const Mesh& mesh, const MeshPartition& partition,
                                     std::vector<CellLink> links, int32_t max_extent_mm) {
   std::ranges::sort(links);
@@ -162,7 +163,8 @@ std::vector<uint32_t> merge_patches(const Mesh& mesh, const MeshPartition& parti
     const uint32_t second = rooms.find_root(partition.cell_patches[link.other_cell]);
     Box2 box = boxes[first];
     box.add_box(boxes[second]);
-    if (first != second && measure_box_extent(box) <= max_extent_mm) boxes[rooms.unite_sets(first, second)] = box;
+    if (first != second && measure_box_extent(box) <= max_extent_mm)
+      boxes[rooms.unite_sets(first, second)] = box;
   }
   const std::vector<uint32_t> patch_rooms = rooms.number_sets();
   std::vector<uint32_t> cell_rooms;
@@ -201,7 +203,8 @@ MeshPartition partition_at_resolution(const World& world, Resolution resolution,
       const Edge& edge = mesh.edges[side.edge];
       if (side.cell < edge.neighbor_cell && partition.is_barrier[side.edge] == 0 &&
           is_linked(side.cell, edge.neighbor_cell))
-        links.push_back({-compute_length(compute_offset(edge.start, edge.end)), side.cell, edge.neighbor_cell});
+        links.push_back(
+            {-compute_length(compute_offset(edge.start, edge.end)), side.cell, edge.neighbor_cell});
     });
     return links;
   };
@@ -237,7 +240,8 @@ MeshPartition partition_mesh(const World& world, ThreadPool& pool) {
                              partition.cell_patches[mesh.edges[edge.twin_edge].neighbor_cell];
     side_count += is_gate ? 1 : 0;
   }
-  if (side_count <= kMaxGateSideCount && side_count * count_destinations(world) <= kMaxSolvedCostCount)
+  if (side_count <= kMaxGateSideCount &&
+      sum_area_counts(world, list_usual_destinations(world), side_count) <= kMaxSolvedCostCount)
     return partition;
   return partition_at_resolution(world, kCoarseResolution, pool);
 }

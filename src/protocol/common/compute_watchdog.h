@@ -58,12 +58,13 @@ class ProcessWatchdog {
   explicit ProcessWatchdog(Environment& environment)
       : compute_(environment),
         tables_(environment, Executor::kTables),
+        searches_(environment, Executor::kSearches),
         disk_(environment, Executor::kDisk),
         read_(environment, Executor::kRead),
         small_read_(environment, Executor::kSmallRead),
         large_read_(environment, Executor::kLargeRead) {}
 
-  bool is_compute_hung() const { return compute_.is_hung() || tables_.is_hung(); }
+  bool is_compute_hung() const { return compute_.is_hung() || tables_.is_hung() || searches_.is_hung(); }
   /// For how long a hung task of an executor that uses the disk has run; zero without one.
   Duration get_disk_stall() const {
     return std::max({disk_.get_hang_time(), read_.get_hang_time(), small_read_.get_hang_time(),
@@ -74,6 +75,7 @@ class ProcessWatchdog {
  private:
   ComputeWatchdog compute_;
   ComputeWatchdog tables_;
+  ComputeWatchdog searches_;
   ComputeWatchdog disk_;
   ComputeWatchdog read_;
   ComputeWatchdog small_read_;

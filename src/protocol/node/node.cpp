@@ -229,6 +229,11 @@ class NodeMachine final : public NodeProcess {
         return stepper_->apply_grant(parse_message<wire::Grant>(*payload));
       case wire::Envelope::kTableDelivery:
         return accept_table(envelope.table_delivery(), payload);
+      case wire::Envelope::kSliceRequest:
+        if (!tables_)
+          return messenger_.make_responder(envelope, Channel::kBulk).send_status("the node has no model");
+        return tables_->serve_slices(envelope.slice_request(), payload,
+                                     messenger_.make_responder(envelope, Channel::kBulk));
       case wire::Envelope::kPeerEntities:
         if (stepper_) stepper_->receive_entities(envelope.peer_entities(), payload);
         return;
@@ -304,9 +309,10 @@ class NodeMachine final : public NodeProcess {
       }
       if (!is_in_generation(Generation(prepare.generation())))
         return responder.send_status("the generation was superseded");
-      tables_ = std::make_shared<TableCache>(environment_, model.value, [this](const std::string& error) {
-        if (stepper_) stepper_->handle_table_load(error);
-      });
+      tables_ = std::make_shared<TableCache>(context_, model.value, config_.min_shared_anchor_count,
+                                             [this](const std::string& error) {
+                                               if (stepper_) stepper_->handle_table_load(error);
+                                             });
       // Listing all records indexes them, which would delay writes if an audit did it later.
       wire::Prepare full_prepare = prepare;
       full_prepare.clear_expected_tick();

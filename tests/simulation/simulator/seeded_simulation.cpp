@@ -22,6 +22,8 @@ constexpr Duration kScrubInterval = 30s;
 /// So that the short runs have several checkpoints.
 constexpr Tick kMaxRollbackTickCount = 60;
 constexpr std::array<uint32_t, 5> kZoneCounts = {0, 0, 0, 2, 3};
+/// Half of the seeds share their searches, although their worlds are small.
+constexpr std::array<uint64_t, 2> kMinSharedAnchorCounts = {0, UINT64_MAX};
 
 ClusterShape draw_shape(Random& random, uint64_t seed, const SimulationOptions& options) {
   const uint32_t node_count = options.is_crowd ? random.draw_between(5, 9) : random.draw_between(2, 7);
@@ -32,7 +34,9 @@ ClusterShape draw_shape(Random& random, uint64_t seed, const SimulationOptions& 
           random.draw_percent(50) ? kMaxRollbackTickCount : CoordinatorConfig().max_rollback_tick_count,
           options.is_crowd ? 0 : kMaxTableSendBytes,
           options.thread_count,
-          kZoneCounts[mix_bits(seed) % kZoneCounts.size()]};
+          kZoneCounts[mix_bits(seed) % kZoneCounts.size()],
+          ClusterShape().wide_checkpoint_interval_ticks,
+          kMinSharedAnchorCounts[mix_bits(seed) % kMinSharedAnchorCounts.size()]};
 }
 
 Timing draw_timing(Random& random) {

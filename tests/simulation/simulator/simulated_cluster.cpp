@@ -6,7 +6,6 @@
 #include "partition/failure_domains.h"
 #include "protocol/common/message_file.h"
 #include "protocol/common/messenger.h"
-#include "protocol/node.h"
 #include "protocol/node/store/manifest_files.h"
 #include "simulation/simulator/earlier_release.h"
 #include "storage/run_directory.h"
@@ -104,6 +103,7 @@ void SimulatedCluster::start_server(Server& server) {
                     "/worlds"};
   config.zone = server.zone;
   for (const Server& coordinator : coordinators_) config.coordinators.push_back(coordinator.address);
+  config.min_shared_anchor_count = shape_.min_shared_anchor_count;
   server.process->machine = make_node(std::move(config), *server.process);
 }
 

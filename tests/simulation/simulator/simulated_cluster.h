@@ -2,6 +2,7 @@
 
 #include <spdlog/logger.h>
 
+#include "protocol/node.h"
 #include "simulation/simulator/promise_checker.h"
 #include "simulation/simulator/simulated_process.h"
 #include "simulation/simulator/stored_state.h"
@@ -38,6 +39,7 @@ struct ClusterShape {
   /// Hosts are dealt out to the zones in turn; zero for no labels.
   uint32_t zone_count = 0;
   Tick wide_checkpoint_interval_ticks = CoordinatorConfig().wide_checkpoint_interval_ticks;
+  uint64_t min_shared_anchor_count = NodeConfig().min_shared_anchor_count;
 };
 
 /// The production node and coordinator code in a simulated system, with the promises checked after every

@@ -20,6 +20,10 @@ Bytes encode_queue(uint32_t count, float speed_share = 1, ByteSpan previous_byte
   return encode_queue_table(sums.combine_terms(), kCapacities, previous_bytes, toll_update);
 }
 
+uint32_t decode_toll(const Bytes& toll_bytes) {
+  return decode_tolls(toll_bytes, kCapacities.size())[kPassage];
+}
+
 TEST(QueueTableTest, WaitIsTheServiceTimeOfThoseAheadLessTheWalk) {
   const QueueTable table(encode_queue(200), kCapacities.size());
   const auto compute_service_cost = [](float count) {
@@ -29,14 +33,29 @@ TEST(QueueTableTest, WaitIsTheServiceTimeOfThoseAheadLessTheWalk) {
   EXPECT_NEAR(table.compute_wait(kPassage, 50000), compute_service_cost(200) - 50000, 1000);
   EXPECT_EQ(table.compute_wait(kPassage, 140000), 0);
   EXPECT_EQ(table.compute_wait(0, 5000), 0);
-  EXPECT_NEAR(table.tolls[kPassage], compute_service_cost(200) - 10000, 2000);
+  EXPECT_NEAR(decode_toll(table.toll_bytes), compute_service_cost(200) - 10000, 2000);
 }
 
 TEST(QueueTableTest, StandingCrowdCostsMoreThanItsServiceTime) {
   const auto get_toll = [](float speed_share) {
-    return QueueTable(encode_queue(40, speed_share), kCapacities.size()).tolls[kPassage];
+    return decode_toll(QueueTable(encode_queue(40, speed_share), kCapacities.size()).toll_bytes);
   };
   EXPECT_GT(get_toll(0), 4 * get_toll(1));
+}
+
+TEST(QueueTableTest, FindsTheRowOfEachPassageAmongMany) {
+  const std::vector<float> capacities(200, 1);
+  const auto get_count = [](uint32_t passage) {
+    return passage % 3 == 0 && passage / 40 != 2 ? 10 + passage : 0;
+  };
+  KeyedSums sums;
+  for (uint32_t passage = 0; passage < capacities.size(); ++passage) {
+    if (get_count(passage) > 0) add_queue_sample(passage, 0, 1, get_count(passage), sums);
+  }
+  const QueueTable table(encode_queue_table(sums.combine_terms(), capacities, {}, TollUpdate::kReplace),
+                         capacities.size());
+  for (uint32_t passage = 0; passage < capacities.size(); ++passage)
+    EXPECT_NEAR(table.compute_wait(passage, 2000), std::max(get_count(passage) * 1340.0 - 2000, 0.0), 250);
 }
 
 TEST(QueueTableTest, FreeFlowHasNoBytes) {
@@ -45,17 +64,17 @@ TEST(QueueTableTest, FreeFlowHasNoBytes) {
 }
 
 TEST(QueueTableTest, AnnouncedTollsTakeEffectAtTheNextAnnouncement) {
-  const std::vector<uint32_t> tolls = QueueTable(encode_queue(200), kCapacities.size()).tolls;
+  const Bytes tolls = QueueTable(encode_queue(200), kCapacities.size()).toll_bytes;
   const Bytes announcing = encode_queue(200, 1, {}, TollUpdate::kAnnounce);
   const Bytes keeping = encode_queue(100, 1, announcing, TollUpdate::kKeep);
   const QueueTable kept(keeping, kCapacities.size());
-  EXPECT_TRUE(kept.tolls.empty());
-  EXPECT_EQ(kept.announced_tolls, tolls);
+  EXPECT_TRUE(kept.toll_bytes.empty());
+  EXPECT_EQ(kept.announced_toll_bytes, tolls);
   EXPECT_EQ(kept.compute_wait(kPassage, 9000),
             QueueTable(encode_queue(100), kCapacities.size()).compute_wait(kPassage, 9000));
   const QueueTable applied(encode_queue(0, 1, keeping, TollUpdate::kAnnounce), kCapacities.size());
-  EXPECT_EQ(applied.tolls, tolls);
-  EXPECT_NEAR(applied.announced_tolls[kPassage], tolls[kPassage] / 2.0, 250);
+  EXPECT_EQ(applied.toll_bytes, tolls);
+  EXPECT_NEAR(decode_toll(applied.announced_toll_bytes), decode_toll(tolls) / 2.0, 250);
 }
 
 TEST(QueueTableTest, RejectsTruncatedBytesAndUnknownPassages) {

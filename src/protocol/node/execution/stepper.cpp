@@ -87,6 +87,7 @@ void Stepper::start_generation(std::shared_ptr<TableCache> tables, const wire::S
   if (!start.addresses().empty()) addresses_.clear();
   add_addresses(start.addresses());
   context_.maps.keep_restored_map(loaded_generation, start.tick());
+  tables_->add_map(start.tick(), *map, true);
   add_epoch(Epoch(start.epoch()), start.tick(), map);
   horizon_ = computed_tick_count_ = sent_tick_count_ = begun_tick_count_ = start.tick();
   restored_tick_count_ = start.is_initial() ? 0 : start.tick() + 1;
@@ -129,6 +130,7 @@ void Stepper::apply_grant(const wire::Grant& grant) {
     const RegionMapPointer previous_map = epochs_.get_last().value.map;
     add_epoch(Epoch(epoch.epoch()), epoch.first_tick(),
               decode_region_map(view_as_bytes(epoch.map()), *previous_map));
+    tables_->add_map(epoch.first_tick(), *epochs_.get_last().value.map, false);
     connect_to_peers(*previous_map, *epochs_.get_last().value.map);
     connect_to_peers(*epochs_.get_last().value.map, *epochs_.get_last().value.map);
   }

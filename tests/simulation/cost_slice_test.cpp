@@ -1,0 +1,169 @@
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+#include <sstream>
+
+#include "model/model.h"
+#include "protocol/common/messenger.h"
+#include "protocol/node/slices/solver_assignment.h"
+#include "simulation/cluster_fixture.h"
+#include "support/district_scenario.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kMissMessage = "for lack of a cost slice";
+constexpr const char* kTimeoutMessage = "searching routes locally";
+
+/// Crowds queue at the gates of three distant districts. A gate and a shelter close meanwhile.
+const ReferenceRun& get_district_run() {
+  static const ReferenceRun run = [] {
+    std::string text =
+        format_district_geometry() +
+        "duration: 42\nevents: [{time: 22, close: gate-0}, {time: 30, close: shelter-2}]\nsources:\n";
+    for (int district = 0; district < kDistrictCount; ++district) {
+      const int x = get_district_x(district);
+      text += fmt::format(
+          "  - {{id: crowd-{0}, area: {1}, count: 40, start: 0, end: 12, exits: [shelter-{0}]}}\n", district,
+          format_rectangle(x + 180, 80, x + 188, 86));
+    }
+    const auto world = compile_test_world(text);
+    RunDefinition definition = make_run_definition(*world);
+    definition.model_version = kModelVersion;
+    return ReferenceRun(world, std::move(definition));
+  }();
+  return run;
+}
+
+/// Nodes that share their searches, with the cluster's log and its requests for slices.
+class SharingCluster : public TestCluster {
+ public:
+  explicit SharingCluster(uint64_t seed = 0)
+      : TestCluster({.node_count = 6, .host_count = 6, .min_shared_anchor_count = 0}, seed) {
+    options.split_threshold = 20;
+    spdlog::default_logger()->sinks().push_back(std::make_shared<spdlog::sinks::ostream_sink_st>(log_));
+    spdlog::default_logger()->set_level(spdlog::level::info);
+    get_system().send_listener = [this](const Address& sender, const Address& target,
+                                        const Message& message) {
+      const auto envelope = parse_message<wire::Envelope>(message.envelope);
+      if (!envelope.has_slice_request()) return;
+      ++request_counts[envelope.slice_request().table_first_tick()];
+      request_links.emplace(sender, target);
+      last_solver = target;
+    };
+  }
+  ~SharingCluster() { spdlog::default_logger()->sinks().pop_back(); }
+
+  void start_district_run(Tick tick_count) {
+    submit_run(get_district_run(), get_district_run().make_request(kRun, options));
+    run_until_committed(kRun, tick_count);
+  }
+
+  Server& find_last_solver() { return *std::ranges::find(get_nodes(), last_solver, &Server::address); }
+  std::string get_log() const { return log_.str(); }
+
+  /// By the first tick of the table.
+  std::map<Tick, uint32_t> request_counts;
+  /// Requesters and their solvers.
+  std::set<std::pair<Address, Address>> request_links;
+  Address last_solver;
+
+ private:
+  std::ostringstream log_;
+};
+
+SIMULATION_TEST(CostSliceTest, NoStepSearchesWhileTollsAndClosuresChange) {
+  SharingCluster cluster;
+  cluster.start_district_run(1);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+  for (const Tick tick : {0, 200, 250, 300, 350})
+    EXPECT_GT(cluster.request_counts[tick], 0) << "tick " << tick;
+  EXPECT_THAT(cluster.get_log(), Not(HasSubstr(kMissMessage)));
+  EXPECT_THAT(cluster.get_log(), Not(HasSubstr(kTimeoutMessage)));
+}
+
+SIMULATION_TEST(CostSliceTest, AnotherNodeReplacesAFailedSolverWithoutATimeout) {
+  for (const bool is_power_loss : {false, true}) {
+    SharingCluster cluster;
+    cluster.start_district_run(130);
+    const Tick last_table_tick = cluster.request_counts.rbegin()->first;
+    cluster.run_until("a request", [&] { return cluster.request_counts.rbegin()->first > last_table_tick; });
+    cluster.stop_server(cluster.find_last_solver(), is_power_loss);
+    EXPECT_EQ(cluster.finish_run().counters.recovery_count, 1);
+    EXPECT_THAT(cluster.get_log(), Not(HasSubstr(kTimeoutMessage)));
+    EXPECT_LT(cluster.get_longest_commit_gap(), 1500ms);
+  }
+}
+
+SIMULATION_TEST(CostSliceTest, ANodeSearchesLocallyWhileItCannotReachItsSolver) {
+  SharingCluster cluster;
+  cluster.start_district_run(130);
+  // Nodes follow the curve in the order of their IDs, so these two are in different districts and are no
+  // peers.
+  const std::pair<Address, Address> link = std::ranges::max(cluster.request_links, {}, [](const auto& ends) {
+    return std::abs(ends.first.back() - ends.second.back());
+  });
+  cluster.block_links({link.first}, {link.second});
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+  EXPECT_THAT(cluster.get_log(), HasSubstr(kMissMessage));
+}
+
+SIMULATION_TEST(CostSliceTest, AHungSolverDelaysAStepOnlyUntilTheTimeout) {
+  SharingCluster cluster;
+  cluster.start_district_run(130);
+  const size_t commit_count = cluster.get_commit_times().size();
+  cluster.find_last_solver().process->blocked_executors.insert(Executor::kSearches);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+  EXPECT_THAT(cluster.get_log(), HasSubstr(kTimeoutMessage));
+  EXPECT_LT(cluster.get_longest_commit_gap(commit_count), 2s);
+}
+
+SIMULATION_TEST(CostSliceTest, AForkWithAnotherClosureGetsNoSlicesOfItsParent) {
+  SharingCluster cluster;
+  cluster.start_district_run(1);
+  cluster.finish_run();
+  constexpr RunId kFork = 2;
+  constexpr Tick kForkTick = 260;
+  RunDefinition definition = get_district_run().get_definition();
+  add_closure(definition, *get_district_run().get_world(), "gate-1", kForkTick);
+  const ReferenceRun fork(get_district_run().get_world(), std::move(definition));
+  cluster.request_counts.clear();
+  cluster.submit_run(fork, fork.make_fork_request(kFork, cluster.options, TestCluster::kRun, kForkTick));
+  cluster.finish_run(kFork);
+  EXPECT_GT(cluster.request_counts[250], 0);
+  EXPECT_THAT(cluster.get_log(), Not(HasSubstr(kMissMessage)));
+}
+
+std::vector<NodeId> list_first_nodes(uint32_t count) {
+  std::vector<NodeId> nodes;
+  for (uint32_t node = 0; node < count; ++node) nodes.push_back(NodeId(node));
+  return nodes;
+}
+
+TEST(SolverAssignmentTest, IsBalancedAndMovesFewDestinationsWhenANodeLeaves) {
+  const std::vector<uint32_t> replica_counts(242, 1);
+  const std::vector<NodeId> nodes = list_first_nodes(64);
+  const std::vector<NodeId> before = assign_solvers(nodes, replica_counts, NodeId(0));
+  EXPECT_EQ(assign_solvers(nodes, replica_counts, NodeId(17)), before);
+  for (const NodeId node : nodes) EXPECT_LE(std::ranges::count(before, node), 4);
+  const std::vector<NodeId> after = assign_solvers(list_first_nodes(63), replica_counts, NodeId(0));
+  EXPECT_LT(
+      std::inner_product(before.begin(), before.end(), after.begin(), 0, std::plus(), std::not_equal_to()),
+      40);
+}
+
+TEST(SolverAssignmentTest, DividesTheRequestersOfADestinationAmongItsReplicas) {
+  const std::vector<NodeId> nodes = list_first_nodes(400);
+  std::map<NodeId, int> requester_counts;
+  for (const NodeId node : nodes) ++requester_counts[assign_solvers(nodes, std::array{4U}, node).at(0)];
+  EXPECT_THAT(requester_counts,
+              testing::AllOf(testing::SizeIs(4), testing::Each(testing::Pair(testing::_, 100))));
+}
+
+}  // namespace
+}  // namespace throng
