@@ -35,9 +35,17 @@ constexpr double kMinAdmissionWidth = 1.2;
 constexpr double kAlleyShare = 0.1;
 constexpr double kRecessShare = 0.25;
 
+/// A square enclosure with a gate in every `side_step`-th side.
+struct RefugeDesign {
+  const char* name;
+  double half_side;
+  int side_step;
+};
+constexpr RefugeDesign kParkDesign = {"park", 30, 1};
+constexpr RefugeDesign kShelterDesign = {"shelter", 15, 2};
+
 /// A park or a shelter: an enclosure in the middle of an open site, with gates that admit a fixed flow.
 struct Refuge {
-  std::string id;
   Vector2 center;
   /// The pedestrians for whom it is the nearest of its kind.
   double pedestrian_count = 0;
@@ -49,10 +57,9 @@ class MetroBuilder {
       : options_(options),
         builder_(options.seed),
         grid_(MetroPlan::make_grid(options)),
-        plan_(options, grid_) {
-    list_refuges("park", plan_.get_park_cells(), MetroPlan::kSiteSize, parks_);
-    list_refuges("shelter", plan_.get_shelter_cells(), {1, 1}, shelters_);
-  }
+        plan_(options, grid_),
+        parks_(list_refuges(plan_.get_park_cells(), MetroPlan::kSiteSize)),
+        shelters_(list_refuges(plan_.get_shelter_cells(), {1, 1})) {}
 
   Metro build_all() {
     const VectorRing outline = plan_.get_ring({0, 0}, grid_.get_size());
@@ -65,10 +72,11 @@ class MetroBuilder {
     const double park_count = static_cast<double>(assigned_count_) / static_cast<double>(parks_.size());
     const double park_seconds =
         kParkBaseSeconds + kParkExtraSeconds * std::sqrt(park_count / kLargestParkCount);
-    metro.capacities.push_back(build_refuges({"parks", 0, assigned_count_}, parks_, 30, 1, park_seconds));
     metro.capacities.push_back(
-        build_refuges({"shelters", 0, options_.agent_count - car_count - assigned_count_}, shelters_, 15, 2,
-                      kShelterSeconds));
+        build_refuges({"parks", 0, assigned_count_}, parks_, kParkDesign, park_seconds));
+    metro.capacities.push_back(
+        build_refuges({"shelters", 0, options_.agent_count - car_count - assigned_count_}, shelters_,
+                      kShelterDesign, kShelterSeconds));
     build_blocks();
     metro.capacities.push_back(build_metro_traffic(builder_, plan_, car_count));
 
@@ -79,11 +87,10 @@ class MetroBuilder {
   }
 
  private:
-  void list_refuges(std::string_view kind, const std::vector<GridIndex>& cells, GridIndex size,
-                    std::vector<Refuge>& refuges) const {
-    for (const GridIndex& cell : cells)
-      refuges.push_back(
-          {fmt::format("{}-{}", kind, refuges.size() + 1), compute_center(plan_.get_ring(cell, size))});
+  std::vector<Refuge> list_refuges(const std::vector<GridIndex>& cells, GridIndex size) const {
+    std::vector<Refuge> refuges;
+    for (const GridIndex& cell : cells) refuges.push_back({compute_center(plan_.get_ring(cell, size))});
+    return refuges;
   }
 
   static void add_to_nearest(std::vector<Refuge>& refuges, const Vector2& point, double count) {
@@ -155,36 +162,36 @@ class MetroBuilder {
     }
   }
 
-  /// Builds an exit for each of `refuges`, with a gate in every `side_step`-th side of a square enclosure.
-  /// Together they admit the agents of `capacity` in `admission_seconds`. Returns the completed `capacity`.
-  ExitCapacity build_refuges(ExitCapacity capacity, const std::vector<Refuge>& refuges, double half_side,
-                             int side_step, double admission_seconds) {
+  /// Builds an exit for each of `refuges`, the largest first. Together they admit the agents of `capacity` in
+  /// `admission_seconds`. Returns the completed `capacity`.
+  ExitCapacity build_refuges(ExitCapacity capacity, std::vector<Refuge> refuges, const RefugeDesign& design,
+                             double admission_seconds) {
     constexpr double kGateDepth = 3;
+    RandomStream random = builder_.make_random({kShapeKey, 4, design.side_step});
+    const double min_count = capacity.agent_count / (4.0 * static_cast<double>(refuges.size()));
+    double count_sum = 0;
     // Planners know the catchments only roughly, so some exits have longer queues than others.
-    RandomStream random = builder_.make_random({kShapeKey, 4, side_step});
-    std::vector<double> weights;
-    double weight_sum = 0;
-    const double mean_count = static_cast<double>(capacity.agent_count) / static_cast<double>(refuges.size());
-    for (const Refuge& refuge : refuges)
-      weight_sum +=
-          weights.emplace_back((refuge.pedestrian_count + mean_count / 4) * random.draw_uniform(0.9, 1.1));
+    for (Refuge& refuge : refuges)
+      count_sum += refuge.pedestrian_count =
+          std::max(refuge.pedestrian_count, min_count) * random.draw_uniform(0.92, 1.08);
+    std::ranges::stable_sort(refuges, std::greater(), &Refuge::pedestrian_count);
     for (const Refuge& refuge : refuges) {
-      const double flow =
-          capacity.agent_count / admission_seconds * weights[capacity.exit_count++] / weight_sum;
-      const int gate_count = 4 / side_step;
+      const double flow = capacity.agent_count / admission_seconds * refuge.pedestrian_count / count_sum;
+      const int gate_count = 4 / design.side_step;
       const double width = std::max(kMinAdmissionWidth, flow / gate_count / kMaxGateFlow);
-      AreaSpec exit = {{refuge.id}, kStreetLevel};
+      AreaSpec exit = {{fmt::format("{}-{}", design.name, ++capacity.exit_count)}, kStreetLevel};
       exit.flow_limit = std::max(0.01, std::round(1000 * flow / gate_count / width) / 1000);
       capacity.agents_per_second += *exit.flow_limit * width * gate_count;
       int side = 0;
       const auto choose_gate = [&](const Pose& facade, double length) -> std::optional<Recess> {
-        if (side++ % side_step != 0) return std::nullopt;
+        if (side++ % design.side_step != 0) return std::nullopt;
         const Pose back_wall = {facade.transform_point(length / 2, kGateDepth), facade.axis};
         exit.area.push_back({builder_.convert_points(make_doorway_exit(back_wall, width / 2))});
         return Recess{length / 2, width / 2, kGateDepth};
       };
       const Pose pose = {refuge.center, make_direction(random.draw_uniform())};
-      const VectorRing corners = pose.make_rectangle(-half_side, -half_side, half_side, half_side);
+      const VectorRing corners =
+          pose.make_rectangle(-design.half_side, -design.half_side, design.half_side, design.half_side);
       builder_.add_obstacle(kStreetLevel, make_building_outline(corners, random, choose_gate));
       builder_.get_scenario().exits.push_back(std::move(exit));
     }
