@@ -6,6 +6,7 @@
 
 #include "query/closure_intervals.h"
 #include "query/run_outcome.h"
+#include "report/density_accumulator.h"
 #include "runtime/open_run.h"
 #include "storage/run_directory.h"
 
@@ -118,13 +119,12 @@ nlohmann::json ServedRun::read_counts(Tick tick) {
 DensitySummary ServedRun::measure_density(Tick tick) {
   std::unique_lock lock(mutex_);
   refresh_reader(false);
-  DensitySummary summary{choose_density_grid(reader_->get_catalog_header())};
-  if (!coverage_) coverage_ = std::make_shared<const WalkableCoverage>(reader_->get_catalog(), summary.grid);
+  const DensityGrid grid = choose_density_grid(reader_->get_catalog_header());
+  if (!coverage_) coverage_ = std::make_shared<const WalkableCoverage>(reader_->get_catalog(), grid);
   const std::shared_ptr<RunReader> reader = reader_;
   const std::shared_ptr<const WalkableCoverage> coverage = coverage_;
   lock.unlock();
-  summary.add_sample(*coverage, tick, reader->read_density(tick));
-  return summary;
+  return summarize_sample(*coverage, grid, tick, reader->read_density(tick));
 }
 
 }  // namespace throng

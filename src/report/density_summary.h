@@ -43,9 +43,6 @@ struct DensitySummary {
   /// `cell` is one of `cells`.
   const CellHistory& get_history(const DensityCell& cell) const;
 
-  /// `stored_cells` are the merged cells of `tick`.
-  void add_sample(const WalkableCoverage& coverage, Tick tick, const std::vector<DensityCell>& stored_cells);
-
   /// For compute_cached_result: every member but the grid. The binding does not compile unless it has them
   /// all.
   auto get_fields() {

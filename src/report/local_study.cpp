@@ -1,6 +1,7 @@
 #include "report/local_study.h"
 
 #include "reference/reference_simulation.h"
+#include "report/density_accumulator.h"
 
 namespace throng {
 namespace {
@@ -21,17 +22,17 @@ void compute_run(PairedStudy& study, size_t run, size_t thread_count) {
   const Model model(study.get_plan().world, study.make_definition(run));
   ThreadPool pool(thread_count);
   EvacuationReport report(study.get_catalog());
-  DensitySummary density{study.get_grid()};
+  DensityAccumulator density(study.get_coverage(), study.get_grid());
   for (ReferenceSimulation simulation(model, pool);; simulation.advance_tick()) {
     report.add_summary(simulation.get_summary());
-    if (density.grid.is_sampled(report.last_tick))
-      density.add_sample(study.get_coverage(), report.last_tick,
-                         sample_density(density.grid, model.get_world().get_mesh(), simulation));
+    if (study.get_grid().is_sampled(report.last_tick))
+      density.add_sample(report.last_tick,
+                         sample_density(study.get_grid(), model.get_world().get_mesh(), simulation));
     study.add_computed_ticks(1);
     if (simulation.is_finished()) break;
   }
   report.is_finished = true;
-  study.add_result(run, report, density);
+  study.add_result(run, report, density.build_summary());
 }
 
 }  // namespace

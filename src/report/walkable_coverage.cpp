@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <mutex>
 #include <numeric>
 #include <set>
 #include <utility>
@@ -198,8 +199,22 @@ std::vector<WalkableCoverage::PartGroup> WalkableCoverage::group_parts(
   return groups;
 }
 
-std::vector<SurfaceGroup> WalkableCoverage::group_surfaces(const DensityCell& cell) const {
+std::span<const SurfaceGroup> WalkableCoverage::get_surface_groups(const DensityCell& cell) const {
+  const std::pair position(cell.row, cell.column);
+  {
+    const std::shared_lock lock(surface_groups_mutex_);
+    if (const auto entry = surface_groups_.find(position); entry != surface_groups_.end())
+      return entry->second;
+  }
   const std::vector<ConnectorPart> parts = clip_connectors(cell);
+  if (parts.empty()) return {};
+  std::vector<SurfaceGroup> groups = group_surfaces(cell, parts);
+  const std::lock_guard lock(surface_groups_mutex_);
+  return surface_groups_.try_emplace(position, std::move(groups)).first->second;
+}
+
+std::vector<SurfaceGroup> WalkableCoverage::group_surfaces(const DensityCell& cell,
+                                                           std::span<const ConnectorPart> parts) const {
   const DensityCell connector_cell{kConnectorLayerFlag, cell.row, cell.column};
   std::vector<SurfaceGroup> groups;
   for (auto& [floor_layer, members, rings] : group_parts(cell, parts)) {

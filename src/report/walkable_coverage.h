@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <shared_mutex>
 #include <vector>
 
 #include "report/floor_area.h"
@@ -30,13 +32,16 @@ struct SurfaceGroup {
   double fraction = 0;
 };
 
-/// Measures how much of each density cell is walkable.
+/// Measures how much of each density cell is walkable. Thread-safe.
 class WalkableCoverage {
  public:
   WalkableCoverage(const Catalog& catalog, const DensityGrid& grid);
 
-  /// The groups of the connectors in `cell`, and of the floors within kHeadroomMm of them, in all layers.
-  std::vector<SurfaceGroup> group_surfaces(const DensityCell& cell) const;
+  /// The groups of the connectors in `cell`, and of the floors within kHeadroomMm of them, in all layers. The
+  /// result lives as long as this object.
+  std::span<const SurfaceGroup> get_surface_groups(const DensityCell& cell) const;
+
+  bool has_connectors() const { return !connector_rings_.empty(); }
 
   /// The layer in which the pedestrians of `cell`, of a sample without surface cells, are measured. A
   /// connector's part of a cell can span several layers, and is measured in one.
@@ -82,6 +87,9 @@ class WalkableCoverage {
   /// first.
   std::vector<PartGroup> group_parts(const DensityCell& cell, std::span<const ConnectorPart> parts) const;
 
+  std::vector<SurfaceGroup> group_surfaces(const DensityCell& cell,
+                                           std::span<const ConnectorPart> parts) const;
+
   /// These two ignore the layer of `cell`.
   std::vector<ConnectorPart> clip_connectors(const DensityCell& cell) const;
   std::vector<ConnectorPart> list_connector_parts(const DensityCell& cell) const;
@@ -95,6 +103,9 @@ class WalkableCoverage {
   std::vector<uint32_t> connector_shapes_;
   /// The BoxTree of `connector_rings_`.
   std::vector<Box2> connector_nodes_;
+  /// By row and column: the cells with connectors that get_surface_groups has measured.
+  mutable std::map<std::pair<int32_t, int32_t>, std::vector<SurfaceGroup>> surface_groups_;
+  mutable std::shared_mutex surface_groups_mutex_;
 };
 
 }  // namespace throng

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <numeric>
+#include <ranges>
 
 #include "storage/compression.h"
 
@@ -18,6 +21,8 @@ struct Resolution {
 constexpr std::array<Resolution, 4> kResolutions = {
     {{50'000, 2000, 10}, {500'000, 2000, 50}, {8'000'000, 4000, 100}, {UINT64_MAX, 8000, 200}}};
 
+constexpr size_t kMinRadixSortSize = 512;
+constexpr int kMaxDigitBitCount = 13;
 constexpr size_t kMaxColumnSize = 1 << 28;
 
 int32_t divide_rounding_down(int32_t value, int32_t divisor) {
@@ -65,6 +70,47 @@ std::span<DensityCell> decode_density_cells(ByteReader& reader, std::vector<Dens
     cells.push_back(cell);
   }
   return std::span(cells).subspan(first_index);
+}
+
+/// Sorts `cells` stably by the unsigned `get_key`, one digit at a time from the least significant.
+template <typename KeyFunction>
+void sort_by_digits(std::vector<DensityCell>& cells, std::vector<DensityCell>& buffer,
+                    const KeyFunction& get_key) {
+  const auto [min_key, max_key] = std::ranges::minmax(cells | std::views::transform(get_key));
+  const int bit_count = std::bit_width(max_key - min_key);
+  for (int shift = 0; shift < bit_count; shift += kMaxDigitBitCount) {
+    std::vector<uint32_t> offsets(size_t{1} << std::min(kMaxDigitBitCount, bit_count - shift));
+    const auto get_offset = [&, first_key = min_key](const DensityCell& cell) -> uint32_t& {
+      return offsets[((get_key(cell) - first_key) >> shift) & (offsets.size() - 1)];
+    };
+    for (const DensityCell& cell : cells) ++get_offset(cell);
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+    for (const DensityCell& cell : cells) buffer[get_offset(cell)++] = cell;
+    cells.swap(buffer);
+  }
+}
+
+void sort_density_cells(std::vector<DensityCell>& cells) {
+  const auto is_less = [](const DensityCell& a, const DensityCell& b) {
+    return get_cell_key(a) < get_cell_key(b);
+  };
+  if (cells.size() < kMinRadixSortSize) return std::sort(cells.begin(), cells.end(), is_less);
+  // Few cells have a flag, and their layers would need several more passes.
+  const auto flagged_cells =
+      std::ranges::partition(cells, [](const DensityCell& cell) { return cell.layer < kConnectorLayerFlag; });
+  std::vector<DensityCell> sorted_flagged_cells(flagged_cells.begin(), flagged_cells.end());
+  std::ranges::sort(sorted_flagged_cells, is_less);
+  std::vector<DensityCell> buffer;
+  buffer.reserve(cells.size());
+  cells.erase(flagged_cells.begin(), flagged_cells.end());
+  buffer.resize(cells.size());
+  if (!cells.empty()) {
+    constexpr uint32_t kSignBit = 1U << 31;
+    sort_by_digits(cells, buffer, [](const DensityCell& cell) { return cell.column ^ kSignBit; });
+    sort_by_digits(cells, buffer, [](const DensityCell& cell) { return cell.row ^ kSignBit; });
+    sort_by_digits(cells, buffer, [](const DensityCell& cell) { return cell.layer; });
+  }
+  cells.insert(cells.end(), sorted_flagged_cells.begin(), sorted_flagged_cells.end());
 }
 
 }  // namespace
@@ -153,7 +199,7 @@ void decode_density(ByteSpan payload, std::vector<DensityCell>& cells) {
 }
 
 void merge_density_cells(std::vector<DensityCell>& cells) {
-  std::ranges::sort(cells, {}, [](const DensityCell& cell) { return get_cell_key(cell); });
+  sort_density_cells(cells);
   size_t size = 0;
   for (const DensityCell& cell : cells) {
     if (size > 0 && get_cell_key(cells[size - 1]) == get_cell_key(cell)) {
