@@ -210,6 +210,15 @@ def start_cluster(directory: Path, *options: object) -> Iterator[LocalCluster]:
         run_throng("cluster", "down", "--dir", directory)
 
 
+@contextlib.contextmanager
+def serve_runs(*runs: object) -> Iterator[str]:
+    """Yields the URL of `throng view`."""
+    command = make_command("view", *runs, "--until-eof")
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as server:
+        assert server.stdout is not None
+        yield server.stdout.readline().strip()
+
+
 def add_work_directory_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--work-directory", type=Path, help="where files are written and then removed")
 

@@ -16,6 +16,9 @@ void complete_local_run(const std::filesystem::path& directory, const LocalRunOp
 /// standard error.
 void announce_run(ClusterClient& client, RunId run, bool is_waiting);
 
+/// Nodes of one machine count as one disk, whatever hosts they are labelled as. Absent without a live node.
+std::optional<double> sum_available_bytes(const ClusterStatus& status);
+
 /// Such as "waiting for node 3: fsync of tick 120".
 std::string describe_wait(const RunStatus& status);
 

@@ -5,7 +5,9 @@
 #include "cli/command.h"
 #include "cli/progress.h"
 #include "cli/read_options.h"
+#include "cli/run_cache.h"
 #include "cli/run_options.h"
+#include "query/tick_replayer.h"
 #include "reference/reference_run.h"
 #include "runtime/http/api_json.h"
 #include "runtime/open_run.h"
@@ -23,11 +25,10 @@ struct ForkArguments {
   bool is_waiting = false;
 };
 
-RunDefinition make_fork_definition(const RunDefinition& parent, const World& world,
-                                   const ForkArguments& arguments) {
-  RunDefinition definition = parent;
-  add_events(definition, world, arguments.events, arguments.tick);
-  if (!definition.has_same_states(parent, arguments.tick)) {
+RunDefinition make_fork_definition(RunReader& parent, const ForkArguments& arguments) {
+  RunDefinition definition = parent.get_definition();
+  add_events(definition, parent.get_catalog(), arguments.events, arguments.tick);
+  if (!definition.has_same_states(parent.get_definition(), arguments.tick)) {
     throw InputError("a fork at tick {} cannot close anything earlier, or open it", arguments.tick);
   }
   return definition;
@@ -46,12 +47,8 @@ HistoryBatch read_history_part(RunReader& reader, Tick first_tick, Tick end_tick
 
 ReferenceFork read_reference_fork(RunReader& parent, const ForkArguments& arguments,
                                   std::vector<Ancestor> ancestors) {
-  const auto read_summary = [&](Tick tick) { return parent.get_summaries(tick, 1).at(0); };
-  return {arguments.run,
-          std::move(ancestors),
-          std::bind_front(read_history_part, std::ref(parent)),
-          {read_summary(arguments.tick), parent.read_entities(arguments.tick, kEverywhere),
-           read_needed_tables(arguments.tick, read_summary)}};
+  return {arguments.run, std::move(ancestors), std::bind_front(read_history_part, std::ref(parent)),
+          read_simulation_start(parent, arguments.tick)};
 }
 
 void fork_directory(RunReader& parent, const ForkArguments& arguments) {
@@ -63,9 +60,8 @@ void fork_directory(RunReader& parent, const ForkArguments& arguments) {
   }
   const RunManifest parent_manifest = read_run_manifest(arguments.run);
   const std::shared_ptr<const World> world = open_run_world(arguments.run, parent_manifest.definition);
-  RunManifest manifest{generate_run_id(),
-                       make_fork_definition(parent_manifest.definition, *world, arguments),
-                       {{parent_manifest.run, arguments.tick}}};
+  RunManifest manifest{
+      generate_run_id(), make_fork_definition(parent, arguments), {{parent_manifest.run, arguments.tick}}};
   manifest.retained_tick_count = parent.get_progress().retained_tick_count;
   for (const Ancestor& ancestor : parent_manifest.ancestors) {
     manifest.ancestors.push_back({ancestor.run, std::min(ancestor.last_shared_tick, arguments.tick)});
@@ -85,8 +81,7 @@ void fork_directory(RunReader& parent, const ForkArguments& arguments) {
 void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
   const RunUrl url = parse_run_url(arguments.run);
   ClusterClient client(url.cluster_url);
-  const std::shared_ptr<const World> world = open_run_world(arguments.run, parent.get_definition());
-  const RunDefinition definition = make_fork_definition(parent.get_definition(), *world, arguments);
+  const RunDefinition definition = make_fork_definition(parent, arguments);
   check_definition_size(definition);
   if (!arguments.output_directory.empty()) {
     spdlog::info(
@@ -97,7 +92,7 @@ void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
                          {.run = generate_run_id(),
                           .definition = definition,
                           .retained_tick_count = parent.get_progress().retained_tick_count},
-                         *world);
+                         *open_run_world(arguments.run, definition));
     return complete_local_run(arguments.output_directory, arguments.options);
   }
   const RunRequest request{.run = generate_run_id(),
@@ -114,9 +109,10 @@ void run_fork_command(const ForkArguments& arguments) {
   if (!arguments.output_directory.empty()) check_output_directory(arguments.output_directory);
   const auto parent = open_run(arguments.run);
   check_model_version(parent->get_definition());
-  // Throws for a tick whose state the parent does not have.
+  // Throws for a tick that is not committed, and for a parent without states.
   parent->get_layout(arguments.tick);
   (is_run_url(arguments.run) ? fork_live_run : fork_directory)(*parent, arguments);
+  if (!arguments.output_directory.empty()) fill_run_cache(arguments.output_directory);
 }
 
 void add_fork_command(CLI::App& app) {

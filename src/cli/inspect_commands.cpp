@@ -55,7 +55,8 @@ std::unique_ptr<const Model> load_model(const std::string& run, const RunDefinit
   }
 }
 
-/// The entities of the tick before `tick`. If retention has removed it, those of `tick` approximate them.
+/// The entities of the tick before `tick`. If it is thinned and cannot be recomputed, those of `tick`
+/// approximate them.
 std::vector<Entity> read_previous_entities(RunReader& reader, Tick tick) {
   try {
     return reader.read_entities(tick - 1, kEverywhere);
@@ -67,12 +68,12 @@ std::vector<Entity> read_previous_entities(RunReader& reader, Tick tick) {
 
 void print_regions(RunReader& reader, const InspectArguments& arguments) {
   Layout layout = reader.get_layout(arguments.tick);
-  std::vector<Entity> entities = reader.read_entities(arguments.tick, kEverywhere);
   const bool has_exchange = std::ranges::adjacent_find(layout.regions, std::not_equal_to(),
                                                        &RegionPlacement::owner) != layout.regions.end();
   const auto model = has_exchange ? load_model(arguments.run, reader.get_definition()) : nullptr;
   const std::vector<Entity> previous_entities =
       model && arguments.tick > 0 ? read_previous_entities(reader, arguments.tick) : std::vector<Entity>();
+  std::vector<Entity> entities = reader.read_entities(arguments.tick, kEverywhere);
   const auto populations =
       count_region_populations(layout, arguments.tick, std::move(entities), previous_entities, model.get());
   fmt::print("epoch,key,depth,node,host,replica_host,agent_count,ghost_count\n");

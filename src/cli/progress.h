@@ -2,12 +2,13 @@
 
 #include <chrono>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
 
-#include "base/types.h"
+#include "query/run_forecast.h"
 
 namespace throng {
 
@@ -32,7 +33,8 @@ class ProgressLine {
   ~ProgressLine();
 
   /// Cheap enough to call for every tick. A `region_count` of zero is not shown.
-  void update_progress(Tick tick, uint64_t agent_count, size_t region_count);
+  void update_progress(Tick tick, uint64_t agent_count, size_t region_count,
+                       const std::optional<RunForecast>& forecast);
 
  private:
   using Clock = std::chrono::steady_clock;
@@ -43,13 +45,18 @@ class ProgressLine {
     size_t region_count = 0;
   };
 
-  /// Prints the latest sample, with the rate since `start`.
-  void print_line(const Sample& start, bool is_last);
+  /// In ticks per second, from `start` to the latest sample.
+  double measure_rate(const Sample& start) const;
+  /// The latest sample, with the rate since `start`.
+  std::string format_sample(const Sample& start, const std::string& forecast_text) const;
+  std::string format_forecast(const RunForecast& forecast) const;
 
   StatusLine line_;
   std::optional<Sample> first_;
   Sample printed_;
   Sample latest_;
+  /// The printed samples whose rate the forecast uses.
+  std::deque<Sample> recent_samples_;
 };
 
 class ReferenceSimulation;

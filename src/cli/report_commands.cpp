@@ -1,6 +1,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <future>
+
 #include "base/terminal_text.h"
 #include "cli/command.h"
 #include "cli/read_options.h"
@@ -51,8 +53,8 @@ std::pair<std::unique_ptr<RunReader>, EvacuationReport> read_run(const std::stri
 
 std::string format_report(const ReportArguments& arguments) {
   const std::string format = choose_format(arguments);
-  const auto [reader, evacuation] = read_run(arguments.run);
-  const RunAnalysis analysis = analyze_run(*reader, evacuation);
+  auto [reader, evacuation] = read_run(arguments.run);
+  const RunAnalysis analysis = analyze_run(*reader, std::move(evacuation));
   if (format == "json") return analysis.document.dump(2) + "\n";
   if (format == "csv") return convert_to_csv(analysis.document, false);
   return format == "html" ? render_report_page(analysis)
@@ -61,9 +63,11 @@ std::string format_report(const ReportArguments& arguments) {
 
 std::string format_run_comparison(const ReportArguments& arguments) {
   const std::string format = choose_format(arguments);
-  const auto [reader_a, report_a] = read_run(arguments.run);
-  const auto [reader_b, report_b] = read_run(arguments.other_run);
-  const RunComparison comparison = compare_runs({reader_a.get(), reader_b.get()}, {report_a, report_b});
+  auto future_b = std::async(std::launch::async, read_run, arguments.other_run);
+  auto [reader_a, report_a] = read_run(arguments.run);
+  auto [reader_b, report_b] = future_b.get();
+  const RunComparison comparison =
+      compare_runs({reader_a.get(), reader_b.get()}, {std::move(report_a), std::move(report_b)});
   if (format == "json") return comparison.document.dump(2) + "\n";
   if (format == "csv") return convert_to_csv(comparison.document, true);
   return format == "html" ? render_comparison_page(comparison)

@@ -4,12 +4,14 @@
 
 #include <cmath>
 #include <map>
+#include <unordered_map>
 
 #include "base/number_text.h"
 #include "base/units.h"
 #include "cli/number_options.h"
 #include "cli/world_cache.h"
 #include "model/model.h"
+#include "query/closure_intervals.h"
 #include "runtime/open_run.h"
 #include "scenario/scenario_limits.h"
 #include "scenario/text.h"
@@ -69,7 +71,7 @@ CLI::Option* add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   return scenario;
 }
 
-void add_events(RunDefinition& definition, const World& world, const EventOptions& options,
+void add_events(RunDefinition& definition, const Catalog& catalog, const EventOptions& options,
                 Tick default_tick) {
   // An event drops the later opposite ones, so they are added in the order of time.
   std::multimap<Tick, std::pair<std::string, bool>> events;
@@ -83,12 +85,16 @@ void add_events(RunDefinition& definition, const World& world, const EventOption
       events.insert({tick, {id, is_close}});
     }
   }
+  std::unordered_map<std::string_view, uint32_t> closables;
+  for (const uint32_t shape : list_closable_shapes(catalog))
+    closables.emplace(catalog.shapes[shape].id, closables.size());
   for (const auto& [tick, event] : events) {
     const auto& [id, is_close] = event;
     try {
-      (is_close ? add_closure : add_opening)(definition, world, id, tick);
+      add_event(definition, id,
+                {tick, closables.contains(id) ? closables.at(id) : kNoIndex, is_close ? 1U : 0U});
     } catch (const InputError& error) {
-      throw InputError("{}{}", error.what(), suggest_closable(parse_catalog(world.get_catalog_bytes()), id));
+      throw InputError("{}{}", error.what(), suggest_closable(catalog, id));
     }
   }
 }
@@ -134,7 +140,7 @@ PreparedRun prepare_run(const ScenarioOptions& options, ThreadPool& pool) {
   run.definition.model_version = kModelVersion;
   run.definition.seed = options.seed.value_or(run.definition.seed);
   run.definition.last_tick = std::min(run.definition.last_tick, options.last_tick.value_or(kNoTick));
-  add_events(run.definition, *run.world, options.events);
+  add_events(run.definition, parse_catalog(run.world->get_catalog_bytes()), options.events);
   return run;
 }
 

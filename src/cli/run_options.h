@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/thread_pool.h"
+#include "world/catalog.h"
 #include "world/world.h"
 
 namespace throng {
@@ -45,7 +46,7 @@ CLI::Option* add_scenario_options(CLI::App& command, ScenarioOptions& options);
 void add_event_options(CLI::App& command, EventOptions& options, std::string_view default_time);
 
 /// Adds the events to `definition`, at `default_tick` where they have no time. Throws InputError.
-void add_events(RunDefinition& definition, const World& world, const EventOptions& options,
+void add_events(RunDefinition& definition, const Catalog& catalog, const EventOptions& options,
                 Tick default_tick = 0);
 
 /// Logs the warnings of compile_world.

@@ -6,6 +6,7 @@
 
 #include "query/closure_intervals.h"
 #include "query/run_outcome.h"
+#include "query/tick_replayer.h"
 #include "report/density_accumulator.h"
 #include "runtime/open_run.h"
 #include "storage/run_directory.h"
@@ -14,6 +15,8 @@ namespace throng {
 namespace {
 
 constexpr std::chrono::milliseconds kReopenInterval{500};
+/// A larger thinned tick would keep the picture waiting for many seconds.
+constexpr uint64_t kMaxViewedReplayEntityCount = 500'000;
 
 /// Zeros if the file is absent.
 std::array<int64_t, 3> read_file_key(const std::filesystem::path& path) {
@@ -101,10 +104,13 @@ nlohmann::json ServedRun::read_closures() {
 nlohmann::json ServedRun::read_counts(Tick tick) {
   const std::lock_guard lock(mutex_);
   refresh_reader(false);
-  if (!has_stored_state(*reader_, tick)) {
-    tick -= tick % std::max<Tick>(reader_->get_progress().retention_interval_ticks, 1);
-    // Throws with the reason if that state is not stored either.
-    reader_->get_layout(tick);
+  // Throws for a tick that is not committed, and for a run without states.
+  reader_->get_layout(tick);
+  if (!reader_->get_progress().get_retention().has_state(tick)) {
+    const ReplayCost cost = estimate_replay_cost(*reader_, tick);
+    if (reader_->get_definition().model_version != kModelVersion ||
+        cost.entity_count > kMaxViewedReplayEntityCount)
+      tick -= cost.step_count;
   }
   extend_report(tick + 1);
   const TickSummary summary = reader_->get_summaries(tick, 1).at(0);

@@ -92,8 +92,9 @@ StudyPlan make_plan(const StudyArguments& arguments) {
   spdlog::info("compiling {}", baseline_options.scenario_path);
   const PreparedRun baseline = prepare_run(baseline_options, pool);
   StudyPlan plan{baseline.world, {baseline.definition}, arguments.seed_count};
-  for (const EventOptions& events : list_variants(arguments, parse_catalog(plan.world->get_catalog_bytes())))
-    add_events(plan.cases.emplace_back(baseline.definition), *plan.world, events);
+  const Catalog catalog = parse_catalog(plan.world->get_catalog_bytes());
+  for (const EventOptions& events : list_variants(arguments, catalog))
+    add_events(plan.cases.emplace_back(baseline.definition), catalog, events);
   return plan;
 }
 

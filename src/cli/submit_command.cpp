@@ -1,11 +1,8 @@
-#include <set>
-
 #include "cli/cluster_options.h"
 #include "cli/cluster_progress.h"
 #include "cli/command.h"
 #include "cli/number_options.h"
 #include "cli/run_options.h"
-#include "runtime/transport/network.h"
 #include "storage/disk_estimate.h"
 #include "storage/run_directory.h"
 
@@ -19,17 +16,6 @@ struct SubmitArguments {
   RunLabels labels;
   bool is_waiting = false;
 };
-
-/// Nodes of one machine count as one disk, whatever hosts they are labelled as. Absent without a live node.
-std::optional<double> sum_available_bytes(const ClusterStatus& status) {
-  std::set<std::string> machines;
-  std::optional<double> bytes;
-  for (const NodeStatus& node : status.nodes) {
-    if (node.state == NodeState::kLive && machines.insert(parse_endpoint(node.address).host).second)
-      bytes = bytes.value_or(0) + static_cast<double>(node.available_disk_bytes);
-  }
-  return bytes;
-}
 
 RunId submit_scenario(ClusterClient& client, const SubmitArguments& arguments) {
   ThreadPool pool(get_core_count());

@@ -73,18 +73,20 @@ void add_viewer_routes(HttpServer& server, std::map<std::string, ServedRun>& run
     if (!runs.contains(id)) throw InputError("there is no run '{}'", id);
     return runs.at(id);
   };
-  const auto add_route = [&](const std::string& suffix, Workload workload, const auto& handle) {
+  const auto add_route = [&](const std::string& suffix, const auto& workload, const auto& handle) {
     server.add_route("GET", "/runs/*" + suffix, workload, [find_run, handle](const HttpRequest& request) {
       return handle(find_run(request.wildcards.at(0)), request);
     });
   };
-  add_run_routes(
-      server, [find_run](const std::string& id) { return find_run(id).get_reader(); },
-      [find_run](const std::string& id) { return find_run(id).get_reader()->get_definition(); });
-  add_route("/ticks/*/agents.bin", Workload::kSmallRead, [](ServedRun& run, const HttpRequest& request) {
+  const RunLookup find_reader = [find_run](const std::string& id) { return find_run(id).get_reader(); };
+  const HttpServer::Classifier classify_read =
+      std::bind_front(classify_tick_read, find_reader, Workload::kSmallRead);
+  add_run_routes(server, find_reader,
+                 [find_run](const std::string& id) { return find_run(id).get_reader()->get_definition(); });
+  add_route("/ticks/*/agents.bin", classify_read, [](ServedRun& run, const HttpRequest& request) {
     return read_agent_records(*run.get_reader(), request);
   });
-  add_route("/ticks/*/measured-density.bin", Workload::kSmallRead, &read_density_records);
+  add_route("/ticks/*/measured-density.bin", classify_read, &read_density_records);
   add_route("/ticks/*/counts", Workload::kMetadata, [](ServedRun& run, const HttpRequest& request) {
     return make_json_response(run.read_counts(get_path_tick(request)));
   });

@@ -6,8 +6,7 @@
 
 namespace throng {
 
-std::vector<ClosureInterval> list_closure_intervals(const Catalog& catalog, const RunDefinition& definition,
-                                                    const EvacuationReport& report) {
+std::vector<uint32_t> list_closable_shapes(const Catalog& catalog) {
   using Kind = Catalog::Shape::Kind;
   std::vector<uint32_t> closable_shapes;
   for (const Kind kind : {Kind::kExit, Kind::kDoor, Kind::kConnector, Kind::kRoad}) {
@@ -15,6 +14,12 @@ std::vector<ClosureInterval> list_closure_intervals(const Catalog& catalog, cons
       if (catalog.shapes[shape].kind == kind) closable_shapes.push_back(shape);
     }
   }
+  return closable_shapes;
+}
+
+std::vector<ClosureInterval> list_closure_intervals(const Catalog& catalog, const RunDefinition& definition,
+                                                    const EvacuationReport& report) {
+  const std::vector<uint32_t> closable_shapes = list_closable_shapes(catalog);
   std::vector<ClosureInterval> intervals;
   std::map<uint32_t, size_t> current_intervals;
   for (const Event& event : definition.events) {

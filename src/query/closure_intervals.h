@@ -7,6 +7,9 @@
 
 namespace throng {
 
+/// The index in Catalog::shapes of each closable.
+std::vector<uint32_t> list_closable_shapes(const Catalog& catalog);
+
 /// A time in which an exit, door, connector or road is closed.
 struct ClosureInterval {
   /// An index of Catalog::shapes.

@@ -41,14 +41,24 @@ Json compare_objects(const Json& a, const Json& b) {
 std::optional<Tick> find_first_different_tick(RunReader& run_a, RunReader& run_b) {
   const Tick tick_count =
       std::min(run_a.get_progress().committed_tick_count, run_b.get_progress().committed_tick_count);
-  std::vector<Hash128> digests;
-  visit_summaries(run_a, tick_count,
-                  [&](const TickSummary& summary) { digests.push_back(summary.state.digest); });
-  std::optional<Tick> first_tick;
-  visit_summaries(run_b, tick_count, [&](const TickSummary& summary) {
-    if (!first_tick && summary.state.digest != digests[summary.tick]) first_tick = summary.tick;
-  });
-  return first_tick;
+  constexpr Tick kPageSize = 4096;
+  for (Tick page_tick = 0; page_tick < tick_count; page_tick += kPageSize) {
+    const Tick end_tick = std::min(page_tick + kPageSize, tick_count);
+    std::vector<Hash128> digests;
+    visit_summaries(
+        run_a, end_tick, [&](const TickSummary& summary) { digests.push_back(summary.state.digest); },
+        page_tick);
+    std::optional<Tick> first_tick;
+    visit_summaries(
+        run_b, end_tick,
+        [&](const TickSummary& summary) {
+          if (!first_tick && summary.state.digest != digests[summary.tick - page_tick])
+            first_tick = summary.tick;
+        },
+        page_tick);
+    if (first_tick) return first_tick;
+  }
+  return std::nullopt;
 }
 
 Json compare_reports(const Json& a, const Json& b, std::optional<Tick> first_tick) {

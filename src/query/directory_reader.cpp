@@ -26,7 +26,7 @@ constexpr const char* kIndexName = "index.bin";
 class DirectoryRecordSource final : public RecordSource {
  public:
   DirectoryRecordSource(const std::filesystem::path& directory, const RunManifest& manifest)
-      : directory_(directory), pool_(get_core_count()) {
+      : directory_(directory), definition_(manifest.definition), pool_(get_core_count()) {
     FileSystem& file_system = get_system_file_system();
     std::vector<Ancestor> runs = {{manifest.run, kNoTick}};
     runs.insert(runs.end(), manifest.ancestors.begin(), manifest.ancestors.end());
@@ -101,10 +101,21 @@ class DirectoryRecordSource final : public RecordSource {
 
   std::vector<Bytes> read_densities(Generation generation, Tick tick,
                                     std::span<const RegionPlacement> regions) override {
-    return fetch_all<Bytes>(tick, regions, [&](const SegmentStore& store, std::span<const uint64_t> keys) {
-      return store.read_densities(generation, tick, keys);
-    });
+    // Reports read many ticks at once, and a record is much smaller than its frame's directory.
+    std::map<NodeId, std::vector<size_t>> owner_indices;
+    for (size_t index = 0; index < regions.size(); ++index)
+      owner_indices[regions[index].owner].push_back(index);
+    std::vector<Bytes> results(regions.size());
+    for (const auto& [owner, indices] : owner_indices) {
+      fetch_regions(tick, regions, indices, results,
+                    [&](const SegmentStore& store, std::span<const uint64_t> keys) {
+                      return store.read_densities(generation, tick, keys);
+                    });
+    }
+    return results;
   }
+
+  std::shared_ptr<const World> load_world() override { return open_directory_world(directory_, definition_); }
 
   std::vector<Bytes> read_record_ranges(const RecordRangeQuery& query,
                                         std::span<const RegionPlacement> regions) override {
@@ -167,8 +178,27 @@ class DirectoryRecordSource final : public RecordSource {
     return ranked;
   }
 
-  /// One result per region. `fetch` returns an optional result for each of the given region keys from one
-  /// store.
+  /// Sets `results` at the indices `missing` of `regions`, which have one owner. `fetch` returns an optional
+  /// result for each of the given region keys from one store.
+  template <typename Result, typename Fetch>
+  void fetch_regions(Tick tick, std::span<const RegionPlacement> regions, std::vector<size_t> missing,
+                     std::vector<Result>& results, const Fetch& fetch) const {
+    for (const Store* store : rank_stores(regions[missing.front()], tick)) {
+      std::vector<uint64_t> keys;
+      for (const size_t index : missing) keys.push_back(regions[index].key);
+      std::vector<std::optional<Result>> fetched = fetch(store->segments, keys);
+      for (size_t position = 0; position < fetched.size(); ++position) {
+        if (fetched[position])
+          results[std::exchange(missing[position], kNoIndex)] = std::move(*fetched[position]);
+      }
+      std::erase(missing, kNoIndex);
+      if (missing.empty()) return;
+    }
+    throw UnavailableError("{} has no intact copy of region {} at tick {}", directory_.string(),
+                           regions[missing.front()].key, tick);
+  }
+
+  /// One result per region, with fetch_regions on all cores.
   template <typename Result, typename Fetch>
   std::vector<Result> fetch_all(Tick tick, std::span<const RegionPlacement> regions, const Fetch& fetch) {
     const size_t task_size =
@@ -180,26 +210,13 @@ class DirectoryRecordSource final : public RecordSource {
       tasks.back().push_back(index);
     }
     std::vector<Result> results(regions.size());
-    pool_.run_loop(tasks.size(), [&](size_t task, size_t) {
-      std::vector<size_t> missing = tasks[task];
-      for (const Store* store : rank_stores(regions[missing.front()], tick)) {
-        std::vector<uint64_t> keys;
-        for (const size_t index : missing) keys.push_back(regions[index].key);
-        std::vector<std::optional<Result>> fetched = fetch(store->segments, keys);
-        for (size_t position = 0; position < fetched.size(); ++position) {
-          if (fetched[position])
-            results[std::exchange(missing[position], kNoIndex)] = std::move(*fetched[position]);
-        }
-        std::erase(missing, kNoIndex);
-        if (missing.empty()) return;
-      }
-      throw UnavailableError("{} has no intact copy of region {} at tick {}", directory_.string(),
-                             regions[missing.front()].key, tick);
-    });
+    pool_.run_loop(tasks.size(),
+                   [&](size_t task, size_t) { fetch_regions(tick, regions, tasks[task], results, fetch); });
     return results;
   }
 
   const std::filesystem::path directory_;
+  const RunDefinition definition_;
   std::vector<Store> stores_;
   ThreadPool pool_;
   std::mutex mutex_;

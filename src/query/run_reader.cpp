@@ -5,6 +5,7 @@
 #include <future>
 #include <numeric>
 
+#include "query/tick_replayer.h"
 #include "storage/indexed_history.h"
 
 namespace throng {
@@ -103,7 +104,8 @@ class HistoryRunReader final : public RunReader {
   Layout get_layout(Tick tick) override { return locate_tick(tick).layout; }
 
   std::vector<Entity> read_entities(Tick tick, const Box3& box) override {
-    auto [generation, state, layout] = locate_tick(tick);
+    auto [generation, state, layout, is_thinned] = locate_tick(tick);
+    if (is_thinned) return replay_entities(*this, admit_replay(tick), tick, box);
     std::erase_if(layout.regions, [&](const RegionPlacement& region) { return !region.box.intersects(box); });
     std::vector<Entity> entities = merge_by_id(source_->read_regions(generation, tick, layout.regions, box));
     if (box == kEverywhere && summarize_entities(entities) != state) {
@@ -112,18 +114,14 @@ class HistoryRunReader final : public RunReader {
     return entities;
   }
 
-  std::vector<DensityCell> read_density(Tick tick) override {
-    if (const DensityGrid grid = choose_density_grid(catalog_); !grid.is_sampled(tick)) {
+  std::vector<Bytes> read_density_records(Tick tick) override {
+    if (const DensityGrid grid = choose_density_grid(catalog_header_); !grid.is_sampled(tick)) {
       throw InputError("tick {} has no density grid: this run stores one every {} ticks", tick,
                        grid.interval_ticks);
     }
     const TickLocation location = locate_tick(tick);
-    std::vector<DensityCell> cells;
-    for (const Bytes& payload : source_->read_densities(location.generation, tick, location.layout.regions)) {
-      decode_density(payload, cells);
-    }
-    merge_density_cells(cells);
-    return cells;
+    if (location.is_thinned) return replay_density_records(*this, admit_replay(tick), tick);
+    return source_->read_densities(location.generation, tick, location.layout.regions);
   }
 
   std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> keys) override {
@@ -134,7 +132,8 @@ class HistoryRunReader final : public RunReader {
           "{} regions of ticks {} to {} were requested, expected at most {} regions and {} ticks",
           keys.size(), first_tick, last_tick, kMaxRangeRegionCount, kMaxRangeTickCount);
     }
-    const auto [generation, state, layout] = locate_tick(last_tick);
+    const auto [generation, state, layout, is_thinned] = locate_tick(last_tick);
+    if (is_thinned) throw InputError("tick {} is thinned, and has no stored records", last_tick);
     std::vector<RegionPlacement> regions;
     for (const uint64_t key : keys) {
       const auto region = std::ranges::find(layout.regions, key, &RegionPlacement::key);
@@ -152,7 +151,14 @@ class HistoryRunReader final : public RunReader {
     Generation generation{};
     StateSummary state;
     Layout layout;
+    bool is_thinned = false;
   };
+
+  WorldLoader admit_replay(Tick tick) {
+    if (definition_.model_version == kModelVersion)
+      source_->check_replay_cost(tick, estimate_replay_cost(*this, tick));
+    return [this] { return source_->load_world(); };
+  }
 
   TickLocation locate_tick(Tick tick) {
     TickLocation location;
@@ -162,13 +168,8 @@ class HistoryRunReader final : public RunReader {
       tick_count = history.get_committed_tick_count();
       is_finished = history.is_finished();
       if (tick >= tick_count) return;
-      if (const Retention& retention = history.get_retention(); !retention.has_state(tick)) {
-        throw InputError(
-            "the state of tick {} is not stored: with --retain-ticks, only multiples of {} remain below tick "
-            "{}",
-            tick, retention.interval_ticks, retention.thinned_tick_count);
-      }
-      location = {history.get_generation(tick), history.get_summary(tick).state, history.get_layout(tick)};
+      location = {history.get_generation(tick), history.get_summary(tick).state, history.get_layout(tick),
+                  !history.get_retention().has_state(tick)};
     });
     if (tick >= tick_count) {
       if (is_finished) throw InputError("tick {} is past the end of the run, tick {}", tick, tick_count - 1);
@@ -194,6 +195,13 @@ class HistoryRunReader final : public RunReader {
 
 }  // namespace
 
+std::vector<DensityCell> RunReader::read_density(Tick tick) {
+  std::vector<DensityCell> cells;
+  for (const Bytes& payload : read_density_records(tick)) decode_density(payload, cells);
+  merge_density_cells(cells);
+  return cells;
+}
+
 EntityDifference RunReader::find_difference(RunReader& other, Tick tick) {
   auto others = std::async(std::launch::async, [&] { return other.read_entities(tick, kEverywhere); });
   const std::vector<Entity> entities = read_entities(tick, kEverywhere);
@@ -209,7 +217,7 @@ DensityGrid get_stored_density_grid(RunReader& reader) {
 bool has_stored_state(RunReader& reader, Tick tick) {
   try {
     reader.get_layout(tick);
-    return true;
+    return reader.get_progress().get_retention().has_state(tick);
   } catch (const InputError&) {
     return false;
   }
@@ -220,7 +228,7 @@ void visit_summaries(RunReader& reader, Tick tick_count, const std::function<voi
   constexpr Tick kPageSize = 4096;
   for (Tick first_tick = start_tick; first_tick < tick_count; first_tick += kPageSize) {
     const Tick page_size = std::min(kPageSize, tick_count - first_tick);
-    const std::vector<TickSummary> summaries = reader.get_summaries(first_tick, page_size);
+    const std::vector<TickSummary> summaries = reader.get_brief_summaries(first_tick, page_size);
     if (summaries.size() != page_size)
       throw UnavailableError("the history from tick {} is not available", first_tick);
     for (const TickSummary& summary : summaries) visit(summary);

@@ -26,6 +26,10 @@ struct RunProgress {
   Tick retained_tick_count = 0;
   /// As in Retention.
   Tick thinned_tick_count = 0;
+
+  Retention get_retention() const {
+    return {retained_tick_count, retention_interval_ticks, thinned_tick_count};
+  }
 };
 
 inline constexpr size_t kMaxRangeRegionCount = 64;
@@ -33,7 +37,8 @@ inline constexpr Tick kMaxRangeTickCount = 4096;
 
 /// Everything stored about one run, in a directory or on a live cluster. Thread-safe. A method that takes a
 /// tick throws InputError past the end of a run that has ended, and UnavailableError when the tick is not
-/// committed yet or no copy is reachable. No method returns a partial answer.
+/// committed yet or no copy is reachable. No method returns a partial answer. The entities and density of a
+/// thinned tick are recomputed (query/tick_replayer.h).
 class RunReader {
  public:
   virtual ~RunReader() = default;
@@ -46,11 +51,17 @@ class RunReader {
   virtual std::vector<CommitMark> list_commits() = 0;
   /// The committed ticks from `first_tick` on, at most `max_count`.
   virtual std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) = 0;
+  /// As get_summaries, but it may leave out the congestion tables, which are most of the bytes.
+  virtual std::vector<TickSummary> get_brief_summaries(Tick first_tick, Tick max_count) {
+    return get_summaries(first_tick, max_count);
+  }
   virtual Layout get_layout(Tick tick) = 0;
   /// The entities in `box`, spawn points included, sorted by ID.
   virtual std::vector<Entity> read_entities(Tick tick, const Box3& box) = 0;
-  /// The merged cells of a tick that the run's DensityGrid samples.
-  virtual std::vector<DensityCell> read_density(Tick tick) = 0;
+  /// The payloads for decode_density, of a tick that the run's DensityGrid samples.
+  virtual std::vector<Bytes> read_density_records(Tick tick) = 0;
+  /// Their merged cells.
+  std::vector<DensityCell> read_density(Tick tick);
   /// The stored records, as in storage/record_range.h. `ticks` have one generation and are not thinned, and
   /// `regions` are distinct keys with one owner in the layout of the last.
   virtual std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> regions) = 0;
@@ -66,10 +77,13 @@ DensityGrid get_stored_density_grid(RunReader& reader);
 /// False if retention has removed the state of the committed `tick`, or the run stores only digests.
 bool has_stored_state(RunReader& reader, Tick tick);
 
-/// Calls `visit` with the summaries from `start_tick` of the first `tick_count` ticks, which are committed,
-/// in order.
+/// Calls `visit` with the brief summaries from `start_tick` of the first `tick_count` ticks, which are
+/// committed, in order.
 void visit_summaries(RunReader& reader, Tick tick_count, const std::function<void(const TickSummary&)>& visit,
                      Tick start_tick = 0);
+
+class World;
+struct ReplayCost;
 
 /// Fetches records from wherever their copies are. Thread-safe. Each method returns one result per region,
 /// and throws UnavailableError when some region has no reachable copy that verifies.
@@ -86,6 +100,10 @@ class RecordSource {
   /// As in storage/record_range.h.
   virtual std::vector<Bytes> read_record_ranges(const RecordRangeQuery& query,
                                                 std::span<const RegionPlacement> regions) = 0;
+  /// For the recomputation of thinned ticks.
+  virtual std::shared_ptr<const World> load_world() = 0;
+  /// Throws InputError if this process should not spend `cost` on the thinned `tick`.
+  virtual void check_replay_cost(Tick /*tick*/, const ReplayCost& /*cost*/) {}
   /// The committed ticks of a run that was cancelled or has failed, and will commit no more.
   virtual std::optional<Tick> find_stopped_tick_count() { return std::nullopt; }
 };

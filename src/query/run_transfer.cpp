@@ -33,8 +33,7 @@ class RunCopier {
         start_(start),
         target_(target),
         progress_(source.get_progress()),
-        retention_{progress_.retained_tick_count, progress_.retention_interval_ticks,
-                   progress_.thinned_tick_count},
+        retention_(progress_.get_retention()),
         commits_(source.list_commits()),
         pool_(start.thread_count) {}
 

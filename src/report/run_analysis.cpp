@@ -5,6 +5,7 @@
 #include <future>
 
 #include "base/units.h"
+#include "model/model.h"
 #include "query/closure_intervals.h"
 #include "query/comparison.h"
 #include "query/csv.h"
@@ -59,7 +60,9 @@ void locate_stuck_agents(RunReader& reader, RunAnalysis& analysis) {
   const bool is_stalled = find_end_reason(analysis.evacuation, analysis.definition) == EndReason::kStalled;
   std::vector<Entity> agents;
   if (is_stalled || analysis.evacuation.trapped_count > 0) {
-    if (!has_stored_state(reader, analysis.evacuation.last_tick)) return;
+    if (!has_stored_state(reader, analysis.evacuation.last_tick) &&
+        analysis.definition.model_version != kModelVersion)
+      return;
     agents = reader.read_entities(analysis.evacuation.last_tick, kEverywhere);
   }
   std::erase_if(agents, [&](const Entity& entity) {
@@ -117,7 +120,7 @@ RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min
 }
 
 RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
-                           const std::array<EvacuationReport, 2>& reports) {
+                           std::array<EvacuationReport, 2> reports) {
   Tick last_tick = std::max(reports[0].last_tick, reports[1].last_tick);
   Tick density_interval_ticks = 0;
   std::array<std::string, 2> descriptions;
@@ -135,9 +138,10 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
                                    is_stored_by_layer(*readers[1], reports[1].last_tick);
   const auto analyze_side = [&](size_t side) {
     const bool is_longer = reports[side].last_tick > last_tick;
-    return analyze_run(*readers[side],
-                       is_longer ? build_evacuation_report(*readers[side], last_tick) : reports[side],
-                       density_interval_ticks, is_density_by_layer);
+    return analyze_run(
+        *readers[side],
+        is_longer ? build_evacuation_report(*readers[side], last_tick) : std::move(reports[side]),
+        density_interval_ticks, is_density_by_layer);
   };
   std::future<RunAnalysis> future_b = std::async(std::launch::async, analyze_side, 1);
   RunComparison comparison{descriptions, {analyze_side(0), future_b.get()}};

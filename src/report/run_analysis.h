@@ -40,8 +40,7 @@ struct RunComparison {
   nlohmann::ordered_json document;
 };
 
-RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
-                           const std::array<EvacuationReport, 2>& reports);
+RunComparison compare_runs(const std::array<RunReader*, 2>& readers, std::array<EvacuationReport, 2> reports);
 
 bool have_different_cell_sizes(const RunAnalysis& a, const RunAnalysis& b);
 

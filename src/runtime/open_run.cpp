@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "query/tick_replayer.h"
 #include "runtime/http/api_json.h"
 #include "runtime/http/cluster_client.h"
 #include "storage/frame_layout.h"
@@ -33,15 +34,10 @@ class HttpRunReader final : public RunReader {
   }
 
   std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) override {
-    std::vector<TickSummary> summaries;
-    while (summaries.size() < max_count) {
-      const std::string body = fetch_resource(fmt::format(
-          "/summaries.bin?first={}&count={}", first_tick + summaries.size(), max_count - summaries.size()));
-      HistoryBatch page = decode_history_batch(view_as_bytes(body));
-      if (page.ticks.empty()) break;
-      std::ranges::move(page.ticks, std::back_inserter(summaries));
-    }
-    return summaries;
+    return fetch_summaries(first_tick, max_count, "");
+  }
+  std::vector<TickSummary> get_brief_summaries(Tick first_tick, Tick max_count) override {
+    return fetch_summaries(first_tick, max_count, "&tables=0");
   }
 
   Layout get_layout(Tick tick) override {
@@ -49,14 +45,23 @@ class HttpRunReader final : public RunReader {
   }
 
   std::vector<Entity> read_entities(Tick tick, const Box3& box) override {
-    return copy_array<Entity>(view_as_bytes(
-        fetch_resource(fmt::format("/ticks/{}/entities.bin?box={},{},{},{},{},{}", tick, box.min.x, box.min.y,
-                                   box.min.z, box.max.x, box.max.y, box.max.z))));
+    try {
+      return copy_array<Entity>(view_as_bytes(
+          fetch_resource(fmt::format("/ticks/{}/entities.bin?box={},{},{},{},{},{}", tick, box.min.x,
+                                     box.min.y, box.min.z, box.max.x, box.max.y, box.max.z))));
+    } catch (const InputError& error) {
+      if (!can_replay_tick(tick)) throw;
+      spdlog::debug("recomputing tick {} here: {}", tick, error.what());
+      return replay_entities(*this, [this] { return fetch_world(); }, tick, box);
+    }
   }
 
-  std::vector<DensityCell> read_density(Tick tick) override {
-    return copy_array<DensityCell>(
-        view_as_bytes(fetch_resource(fmt::format("/ticks/{}/density.bin?connectors=1&surfaces=1", tick))));
+  std::vector<Bytes> read_density_records(Tick tick) override {
+    const std::string body = fetch_resource(fmt::format("/ticks/{}/density-records.bin", tick));
+    std::vector<Bytes> payloads;
+    for (ByteReader reader(view_as_bytes(body)); !reader.get_remaining().empty();)
+      payloads.push_back(copy_array<uint8_t>(reader.read_bytes(reader.read_varint())));
+    return payloads;
   }
 
   std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> regions) override {
@@ -83,7 +88,32 @@ class HttpRunReader final : public RunReader {
     return RunReader::find_difference(other, tick);
   }
 
+  std::shared_ptr<const World> fetch_world() {
+    const std::string file = fetch_resource("/world.bin");
+    return make_world({file.begin(), file.end()});
+  }
+
  private:
+  /// A cluster refuses to recompute a large tick, and one of another model version than its own.
+  bool can_replay_tick(Tick tick) {
+    const RunProgress progress = get_progress();
+    return definition_.model_version == kModelVersion && tick < progress.committed_tick_count &&
+           !progress.get_retention().has_state(tick);
+  }
+
+  std::vector<TickSummary> fetch_summaries(Tick first_tick, Tick max_count, std::string_view parameters) {
+    std::vector<TickSummary> summaries;
+    while (summaries.size() < max_count) {
+      const std::string body =
+          fetch_resource(fmt::format("/summaries.bin?first={}&count={}{}", first_tick + summaries.size(),
+                                     max_count - summaries.size(), parameters));
+      HistoryBatch page = decode_history_batch(view_as_bytes(body));
+      if (page.ticks.empty()) break;
+      std::ranges::move(page.ticks, std::back_inserter(summaries));
+    }
+    return summaries;
+  }
+
   std::string fetch_leader_url() {
     return nlohmann::json::parse(client_.send_request("GET", "/leader")).at("leader_url");
   }
@@ -118,16 +148,8 @@ std::unique_ptr<RunReader> open_run(const std::string& run) {
 }
 
 std::shared_ptr<const World> open_run_world(const std::string& run, const RunDefinition& definition) {
-  if (is_run_url(run)) {
-    const RunUrl url = parse_run_url(run);
-    const std::string file =
-        ClusterClient(url.cluster_url).send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
-    return make_world({file.begin(), file.end()});
-  }
-  std::shared_ptr<const World> world = open_world(get_world_path(run));
-  if (hash_bytes(world->get_file().get_bytes()) != definition.world_hash)
-    throw CorruptDataError("{} does not have the hash in run.json", get_world_path(run).string());
-  return world;
+  if (is_run_url(run)) return HttpRunReader(parse_run_url(run)).fetch_world();
+  return open_directory_world(run, definition);
 }
 
 bool is_run_live(const std::string& run) {

@@ -12,15 +12,18 @@ namespace {
 
 /// A snapshot is as large as 15 deltas, so a shorter interval would save little or nothing.
 constexpr Tick kMinRetentionIntervalTicks = 50;
-/// Of one copy. Large runs store 0.5 to 1.0 bytes per agent-step, and 11 per agent in a snapshot.
+/// Of one copy. Large runs store 0.5 to 1.0 bytes per agent-step, and 11 to 15 per agent in a snapshot with
+/// its density.
 constexpr double kBytesPerAgentStep = 1.2;
-constexpr double kSnapshotBytesPerAgent = 13;
+constexpr double kSnapshotBytesPerAgent = 15;
 /// Small runs have small regions, whose directory entries add up to this much for their first agents.
 constexpr double kSmallRunBytesPerAgentStep = 1.5;
 constexpr double kSmallRunAgentCount = 20'000;
 /// The history and the headers of frames.
 constexpr double kBytesPerTick = 500;
-constexpr Tick kTicksPerMinute = 60 * kTicksPerSecond;
+/// How long the average agent of a city is on its way; the benchmark metro has 25 to 35.
+constexpr Tick kTypicalMinutes = 30;
+constexpr Tick kTypicalTickCount = kTypicalMinutes * 60 * kTicksPerSecond;
 
 std::string format_size(double bytes) {
   if (bytes >= 1e12) return fmt::format("{:.1f} TB", bytes / 1e12);
@@ -56,11 +59,15 @@ double DiskEstimate::estimate_bytes(Tick tick_count) const {
 }
 
 void DiskEstimate::log_estimate(Tick last_tick, std::optional<double> available_bytes) const {
-  const double bytes = estimate_bytes(last_tick);
-  const std::string text = fmt::format(
-      "disk: up to {} for {} ticks ({} per simulated minute), less as agents leave; {} is free",
-      format_size(bytes), last_tick, format_size(bytes * kTicksPerMinute / std::max(last_tick, 1U)),
-      available_bytes ? format_size(*available_bytes) : "an unknown amount");
+  // The records grow with the agent-steps, and hardly with the ticks in which few agents are left.
+  const double bytes = estimate_bytes(std::min(last_tick, kTypicalTickCount));
+  const std::string typical_text = last_tick <= kTypicalTickCount
+                                       ? ""
+                                       : fmt::format(", and about {} if the average agent takes {} minutes",
+                                                     format_size(bytes), kTypicalMinutes);
+  const std::string text = fmt::format("disk: up to {} for {} ticks{}; {} is free",
+                                       format_size(estimate_bytes(last_tick)), last_tick, typical_text,
+                                       available_bytes ? format_size(*available_bytes) : "an unknown amount");
   if (!available_bytes || bytes <= *available_bytes) return spdlog::info("{}", text);
   Tick fitting_tick_count = 0;
   for (Tick step = std::bit_floor(last_tick); step > 0; step /= 2) {

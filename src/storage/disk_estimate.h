@@ -17,7 +17,8 @@ class DiskEstimate {
 
   double estimate_bytes(Tick tick_count) const;
 
-  /// Logs the estimate for ticks 0 to `last_tick`; as a warning if it exceeds `available_bytes`.
+  /// Logs the estimate for ticks 0 to `last_tick`, and that of a typical whole run; as a warning if the
+  /// lesser exceeds `available_bytes`.
   void log_estimate(Tick last_tick, std::optional<double> available_bytes) const;
 
  private:

@@ -86,6 +86,8 @@ struct Retention {
   Tick thinned_tick_count = 0;
 
   bool has_state(Tick tick) const { return tick >= thinned_tick_count || tick % interval_ticks == 0; }
+  /// The last tick up to `tick` that has its state.
+  Tick find_stored_tick(Tick tick) const { return has_state(tick) ? tick : tick - tick % interval_ticks; }
   bool operator==(const Retention&) const = default;
 };
 

@@ -92,6 +92,14 @@ fs::path get_finished_marker_path(const fs::path& run_directory) {
   return run_directory / "finished";
 }
 
+std::shared_ptr<const World> open_directory_world(const fs::path& directory,
+                                                  const RunDefinition& definition) {
+  std::shared_ptr<const World> world = open_world(get_world_path(directory));
+  if (hash_bytes(world->get_file().get_bytes()) != definition.world_hash)
+    throw CorruptDataError("{} does not have the hash in run.json", get_world_path(directory).string());
+  return world;
+}
+
 bool is_run_file(const fs::path& path) {
   const fs::path directory = path.parent_path();
   const std::array files = {get_manifest_path(directory), get_catalog_path(directory),

@@ -57,6 +57,10 @@ void check_output_directory(const std::filesystem::path& directory);
 /// damaged.
 RunManifest read_run_manifest(const std::filesystem::path& directory);
 
+/// The world file of the run with `definition`. Throws CorruptDataError unless it has that hash.
+std::shared_ptr<const World> open_directory_world(const std::filesystem::path& directory,
+                                                  const RunDefinition& definition);
+
 /// Whether `path` is one of the files in which a run is stored.
 bool is_run_file(const std::filesystem::path& path);
 

@@ -36,20 +36,6 @@ uint32_t find_closable(const World& world, std::string_view id) {
   return kNoIndex;
 }
 
-void add_event(RunDefinition& definition, const World& world, std::string_view id, Tick tick, bool is_close) {
-  const Event added = {tick, find_closable(world, id), is_close ? 1U : 0U};
-  if (added.closable == kNoIndex) {
-    throw InputError("cannot {} '{}': the scenario has no exit, door, connector or road with that ID",
-                     is_close ? "close" : "open", id);
-  }
-  const auto format_event = [&](const Event& event) {
-    return fmt::format("{}@{}", id, static_cast<double>(event.tick) / kTicksPerSecond);
-  };
-  for (const Event& dropped : definition.override_events(added))
-    std::erase(is_close ? definition.added_openings : definition.added_closures, format_event(dropped));
-  (is_close ? definition.added_closures : definition.added_openings).push_back(format_event(added));
-}
-
 }  // namespace
 
 World::World(WorldFile file)
@@ -87,12 +73,26 @@ RunDefinition make_run_definition(const World& world) {
           .duration_ticks = world.get_header().duration};
 }
 
+void add_event(RunDefinition& definition, std::string_view id, const Event& added) {
+  const bool is_close = added.is_close != 0;
+  if (added.closable == kNoIndex) {
+    throw InputError("cannot {} '{}': the scenario has no exit, door, connector or road with that ID",
+                     is_close ? "close" : "open", id);
+  }
+  const auto format_event = [&](const Event& event) {
+    return fmt::format("{}@{}", id, static_cast<double>(event.tick) / kTicksPerSecond);
+  };
+  for (const Event& dropped : definition.override_events(added))
+    std::erase(is_close ? definition.added_openings : definition.added_closures, format_event(dropped));
+  (is_close ? definition.added_closures : definition.added_openings).push_back(format_event(added));
+}
+
 void add_closure(RunDefinition& definition, const World& world, std::string_view id, Tick tick) {
-  add_event(definition, world, id, tick, true);
+  add_event(definition, id, {tick, find_closable(world, id), 1});
 }
 
 void add_opening(RunDefinition& definition, const World& world, std::string_view id, Tick tick) {
-  add_event(definition, world, id, tick, false);
+  add_event(definition, id, {tick, find_closable(world, id), 0});
 }
 
 }  // namespace throng

@@ -60,6 +60,10 @@ std::shared_ptr<const World> make_world(Bytes bytes);
 /// The definition with the scenario's own seed, duration and events; `model_version` is left for the caller.
 RunDefinition make_run_definition(const World& world);
 
+/// Adds an event of the object `id`, and drops its later opposite ones. Throws InputError if the closable is
+/// kNoIndex.
+void add_event(RunDefinition& definition, std::string_view id, const Event& added);
+
 /// Closes the object `id` from `tick` on, and drops its later `open` events.
 /// Throws InputError when `id` is not an exit, door, connector or road.
 void add_closure(RunDefinition& definition, const World& world, std::string_view id, Tick tick);

@@ -1,13 +1,30 @@
 import json
 import re
 import shutil
+import urllib.request
 
 import pytest
-from throng_cli import EXIT_BAD_INPUT, call_throng, run_throng
+from throng_cli import call_throng, run_throng, serve_runs
 
 
 def measure_stored_bytes(run):
     return sum(segment.stat().st_size for segment in run.rglob("*.segment"))
+
+
+def fetch_bytes(url):
+    with urllib.request.urlopen(url) as response:
+        return response.read()
+
+
+def read_progress(directory):
+    with serve_runs(directory) as url:
+        return json.loads(fetch_bytes(url + "runs/a"))
+
+
+def export_ticks(run, directory):
+    path = directory / "export.csv"
+    run_throng("export", run, "--format", "csv", "--from", 40, "--to", 130, "--every", 3, "--output", path)
+    return path.read_text()
 
 
 def test_retention_frees_the_space_of_old_ticks(long_scenario, tmp_path):
@@ -32,11 +49,10 @@ def test_retention_thins_old_ticks_and_keeps_reports_and_forks(scenario, tmp_pat
     comparison = json.loads(run_throng("compare", whole, thinned, "--json"))
     for key in ("peak_density", "congested_time", "congested_person_seconds"):
         assert comparison[key]["difference"] == 0
-    for tick in (0, 100, 287):
+    assert read_progress(thinned)["thinned_tick_count"] >= 150
+    for tick in (0, 1, 100, 101, 149, 287):
         assert run_throng("read", thinned, "--tick", tick) == run_throng("read", whole, "--tick", tick)
-    result = call_throng("read", thinned, "--tick", 101)
-    assert result.returncode == EXIT_BAD_INPUT
-    assert "only multiples of 50 remain" in result.stderr
+    assert export_ticks(thinned, tmp_path) == export_ticks(whole, tmp_path)
 
     run_throng("fork", thinned, "--tick", 100, "--close", "north", "--output", fork)
     run_throng("reference", scenario, "--output", closed, "--close", "north@10")
@@ -48,6 +64,9 @@ def test_retention_thins_old_ticks_and_keeps_reports_and_forks(scenario, tmp_pat
     assert thinned_comparison["first_difference"] is None
     assert "first differ at tick" in run_throng("compare", thinned, fork)
     assert run_throng("read", fork, "--tick", 50) == run_throng("read", closed, "--tick", 50)
+
+    run_throng("fork", thinned, "--tick", 73, "--close", "north@10", "--output", tmp_path / "thinned-fork")
+    assert run_throng("digest", tmp_path / "thinned-fork") == run_throng("digest", closed)
 
 
 @pytest.mark.parametrize("command", [["run"], ["run", "--retain-ticks", 20], ["reference"]])
@@ -72,4 +91,20 @@ def test_every_kind_of_fork_and_an_early_resume_keep_the_retention(cluster, scen
     run_throng("run", "--resume", tmp_path / "resumed")
     run_throng("run", "--resume", tmp_path / "resumed-fork")
     for name in ("fork", "resumed", "resumed-fork"):
-        assert "only multiples of 50 remain" in call_throng("read", tmp_path / name, "--tick", 101).stderr
+        assert read_progress(tmp_path / name)["thinned_tick_count"] >= 150
+
+
+def test_a_cluster_recomputes_thinned_ticks_for_reads_and_forks(cluster, scenario, tmp_path):
+    whole = cluster.submit_run(scenario, "--wait")
+    thinned = cluster.submit_run(scenario, "--retain-ticks", 20, "--wait")
+    assert json.loads(fetch_bytes(thinned))["thinned_tick_count"] >= 150
+    for route in ("133/entities.bin", "61/entities.bin?box=0,0,0,900000,900000,1", "70/density.bin"):
+        assert fetch_bytes(f"{thinned}/ticks/{route}") == fetch_bytes(f"{whole}/ticks/{route}") != b""
+    assert fetch_bytes(f"{thinned}/ticks/61/difference.bin?other={whole[-16:]}")[:8] == bytes(8)
+    assert export_ticks(thinned, tmp_path) == export_ticks(whole, tmp_path)
+
+    closed = tmp_path / "closed"
+    run_throng("reference", scenario, "--output", closed, "--close", "north@10.7")
+    fork = run_throng("fork", thinned, "--tick", 107, "--close", "north", "--wait").strip()
+    assert run_throng("digest", fork) == run_throng("digest", closed)
+    assert run_throng("read", fork, "--tick", 120) == run_throng("read", closed, "--tick", 120)

@@ -45,7 +45,9 @@ def check_run(cluster: LocalCluster, release_directory: Path, name: str) -> None
     for path in release_directory.glob(f"expected/{name}-tick-*.csv"):
         assert run_throng("read", run, "--tick", path.stem.rpartition("-")[2]) == path.read_text()
     if name == "thinned":
-        assert call_throng("read", run, "--tick", 33).returncode == EXIT_BAD_INPUT
+        refusal = call_throng("read", run, "--tick", 33)
+        assert refusal.returncode == EXIT_BAD_INPUT
+        assert "cannot be recomputed, because the run has model version" in refusal.stderr
     else:
         # Each tick that is decoded is checked against its stored digest.
         run_throng("export", run, "--format", "csv", "--output", release_directory / "all.csv")

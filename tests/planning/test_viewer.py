@@ -12,12 +12,12 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 from throng_cli import (
-    EXIT_BAD_INPUT,
     call_throng,
     is_running,
     list_children,
     make_command,
     run_throng,
+    serve_runs,
     wait_until,
 )
 
@@ -25,13 +25,6 @@ SLOW_AGENT_COLOR = (0xFF, 0x5A, 0x4D)
 CONGESTED_COLOR = (0xFF, 0x3B, 0x30)
 TRAPPED_COLOR = (0xFF, 0x3D, 0xF5)
 expect.set_options(timeout=60_000)
-
-
-@contextlib.contextmanager
-def serve_runs(*runs):
-    command = make_command("view", *runs, "--until-eof")
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as server:
-        yield server.stdout.readline().strip()
 
 
 def find_pixels(panel, color):
@@ -209,12 +202,12 @@ def test_live_run_is_followed_through_a_kill_and_a_resume(page, rooms, tmp_path)
         expect(page.locator(".frame")).to_contain_text([f"tick {tick}:"] * 2)
 
 
-def test_thinned_run_shows_its_retained_ticks(page, rooms, baseline, tmp_path):
+def test_thinned_ticks_are_recomputed(page, rooms, baseline, tmp_path):
     run_throng("run", rooms, "--retain-ticks", 20, "--threads", 1, "--output", tmp_path / "run")
-    assert call_throng("read", tmp_path / "run", "--tick", 120).returncode == EXIT_BAD_INPUT
     with serve_runs(baseline, tmp_path / "run") as url:
+        assert page.request.get(url + "runs/b").json()["thinned_tick_count"] > 120
         page.goto(url + "#tick=120")
-        expect(page.locator(".frame")).to_contain_text(["tick 100:"] * 2)
+        expect(page.locator(".frame")).to_contain_text(["tick 120:"] * 2)
         page.locator("#play").click()
         expect(page.locator(".frame").last).to_contain_text(re.compile(r"tick [2-9]\d\d:"))
 

@@ -174,16 +174,13 @@ class Checker:
         )
 
     def is_bad_tick(self, request, reference):
-        """Whether the request's tick is past the end, or may have been thinned."""
+        """Whether the request's tick is past the end."""
         tick = request["parameters"].get("tick", request["parameters"].get("first_tick", 0))
         if self.was_requested("cancel", request["run"], request["end"]) and tick >= (
             self.get_reported_tick_count(request["run"], math.inf)
         ):
             return True
-        retained_count = self.definitions[request["run"]].get("retained_tick_count")
-        is_old = retained_count and "tick" in request["parameters"]
-        is_old = is_old and tick < len(reference.counts) - retained_count
-        return tick >= len(reference.counts) or (is_old and tick % KEPT_INTERVAL_TICKS != 0)
+        return tick >= len(reference.counts)
 
     def check_refusal(self, request, reference):
         is_deleted = self.was_requested("delete", request["run"], request["end"])

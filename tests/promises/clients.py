@@ -277,12 +277,8 @@ class Clients:
                 self.request_digest(run)
                 continue
             last_tick = run.tick_count - 1 if run.end_operation else run.definition["last_tick"]
-            is_thinned = "retained_tick_count" in run.definition
-            first_tick = 0 if is_thinned else self.seed % 49 + 1
-            # A fork lacks the ticks that its parent had thinned.
-            first_whole_tick = run.ancestors[0]["last_shared_tick"] if is_thinned and run.ancestors else 0
-            last_ticks = range(max(first_whole_tick, last_tick - 1), last_tick + 1)
-            for tick in (*range(first_tick, last_tick, 50), *last_ticks):
+            last_ticks = range(max(0, last_tick - 1), last_tick + 1)
+            for tick in (*range(self.seed % 49 + 1, last_tick, 50), *last_ticks):
                 with contextlib.suppress(TimeoutError):
                     wait_until(lambda run=run, tick=tick: self.read_tick(run, tick), PROGRESS_TIMEOUT_S)
                     continue
@@ -348,8 +344,6 @@ class Submitter:
 
     def fork_run(self):
         parent, tick = self.choose_fork_point()
-        if "retained_tick_count" in parent.definition:
-            tick -= tick % 50
         exit_id = self.generator.choice(CLOSABLE_EXITS)
         arguments = ("fork", parent.location, "--tick", tick, "--close", exit_id, *self.run_options)
         if url := self.clients.call_command("fork", parent, arguments, str.strip, tick=tick):

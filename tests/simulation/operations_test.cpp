@@ -185,12 +185,23 @@ SIMULATION_TEST(OperationsTest, RetentionRemovesOnlyOldTicksBetweenTheRetainedOn
       EXPECT_EQ(stored_ticks.contains(tick), is_retained) << tick;
     }
   }
-  EXPECT_THAT(
-      cluster.submit_request(cluster.reference.make_fork_request(kSecondRun, cluster.options, kRun, 57)),
-      HasSubstr("thinned"));
   const auto fork = make_closure_run(cluster.reference, 50);
   cluster.submit_run(*fork, fork->make_fork_request(kSecondRun, cluster.options, kRun, 50));
   cluster.finish_run(kSecondRun);
+}
+
+SIMULATION_TEST(OperationsTest, AForkOfAThinnedTickRecomputesItWithoutARecovery) {
+  TestCluster cluster;
+  cluster.options.retained_tick_count = 25;
+  cluster.start_run();
+  cluster.finish_run();
+  const auto fork = make_closure_run(cluster.reference, 57);
+  cluster.submit_run(*fork, fork->make_fork_request(kSecondRun, cluster.options, kRun, 57));
+  EXPECT_EQ(cluster.finish_run(kSecondRun).counters.recovery_count, 0);
+  const auto second_fork = make_closure_run(*fork, 99);
+  cluster.submit_run(*second_fork,
+                     second_fork->make_fork_request(kThirdRun, cluster.options, kSecondRun, 99));
+  cluster.finish_run(kThirdRun);
 }
 
 SIMULATION_TEST(OperationsTest, ALeaderServesButDoesNotContinueARunOfAnotherModelVersion) {

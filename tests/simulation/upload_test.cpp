@@ -83,6 +83,9 @@ class UploadClient final : public TransferTarget {
     std::vector<Bytes> read_densities(Generation, Tick, std::span<const RegionPlacement>) override {
       throw std::logic_error("a transfer reads no single densities");
     }
+    std::shared_ptr<const World> load_world() override {
+      throw std::logic_error("a transfer recomputes no tick");
+    }
 
     TestCluster& cluster;
   };

@@ -27,7 +27,7 @@ export interface RunState {
   description: string;
 }
 
-/** Of `tick`, the last one with a stored state at or before the requested tick. */
+/** Of `tick`, which is the retained one before the requested tick if the server does not recompute that. */
 export interface Counts {
   tick: number;
   agent_count: number;

@@ -1,5 +1,7 @@
 #include "runtime/http/coordinator_api.h"
 
+#include "protocol/common/file_cache.h"
+#include "query/tick_replayer.h"
 #include "runtime/http/api_json.h"
 #include "runtime/http/coordinator_proxy.h"
 #include "runtime/http/metrics.h"
@@ -16,6 +18,10 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxCachedReaderCount = 8;
+/// These bound the leader's memory for a thinned tick at about 0.5 GB besides the model, and its time at
+/// about 20 s.
+constexpr uint64_t kMaxReplayedEntityCount = 2'000'000;
+constexpr uint64_t kMaxReplayedStepsPerCore = 40'000'000;
 
 class LiveRecordSource final : public RecordSource {
  public:
@@ -45,6 +51,20 @@ class LiveRecordSource final : public RecordSource {
                                 .tick = query.ticks.last_tick,
                                 .regions = {regions.begin(), regions.end()},
                                 .range = query});
+  }
+
+  std::shared_ptr<const World> load_world() override {
+    return view_world(proxy_.open_run_file(run_, RunFile::kWorld));
+  }
+
+  void check_replay_cost(Tick tick, const ReplayCost& cost) override {
+    if (cost.entity_count <= kMaxReplayedEntityCount &&
+        cost.count_entity_steps() <= kMaxReplayedStepsPerCore * get_core_count())
+      return;
+    throw InputError(
+        "tick {} is thinned, and {} steps of {} entities are too many for a coordinator; read tick {}, or "
+        "use `throng read`, `export` or `view`, which recompute it on their own machine",
+        tick, cost.step_count, cost.entity_count, tick - cost.step_count);
   }
 
   std::optional<Tick> find_stopped_tick_count() override { return proxy_.open_run(run_).stopped_tick_count; }
@@ -94,7 +114,7 @@ RunId get_path_run(const HttpRequest& request) {
 }
 
 RunRecords locate_records(const CoordinatorProxy& proxy, ReaderCache& readers, RunId run, Tick tick) {
-  // Throws for a tick whose state the run does not have.
+  // Throws for a tick that is not committed.
   readers.find_reader(run)->get_layout(tick);
   RunRecords records{run};
   proxy.open_run(run).access_history([&](const History& history) {
@@ -110,6 +130,9 @@ EntityDifference compare_on_nodes(const CoordinatorProxy& proxy, ReaderCache& re
                                   const HttpRequest& request) {
   const Tick tick = get_path_tick(request);
   const RunId other = parse_run_id(request.find_parameter("other").value_or(""));
+  const std::array pair = {readers.find_reader(get_path_run(request)), readers.find_reader(other)};
+  if (!has_stored_state(*pair[0], tick) || !has_stored_state(*pair[1], tick))
+    return pair[0]->find_difference(*pair[1], tick);
   auto [run, generation, regions] = locate_records(proxy, readers, get_path_run(request), tick);
   EntityDifference difference;
   for (const Bytes& bytes : proxy.read_records({run, generation, tick, std::move(regions), kEverywhere,

@@ -100,6 +100,7 @@ class HttpServer::Dispatcher {
     queues_.try_emplace(Workload::kSmallRead, 32, 128 * kMebibyte);
     // Each read of a whole city holds several hundred megabytes.
     queues_.try_emplace(Workload::kLargeRead, 4, 256 * kMebibyte);
+    queues_.try_emplace(Workload::kRecomputation, 1, 128 * kMebibyte);
   }
 
   void add_route(Route route) { routes_.push_back(std::move(route)); }

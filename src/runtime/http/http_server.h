@@ -22,6 +22,8 @@ enum class Workload : uint8_t {
   kMetadata,
   kSmallRead,
   kLargeRead,
+  /// A read of a thinned tick.
+  kRecomputation,
 };
 
 /// An HTTP server for trusted clients: with credentials, those that present a client certificate over TLS;

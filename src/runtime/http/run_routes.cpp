@@ -37,9 +37,13 @@ Box3 get_box_parameter(const HttpRequest& request) {
 }
 
 std::vector<TickSummary> read_summaries(RunReader& reader, const HttpRequest& request) {
-  return reader.get_summaries(
+  std::vector<TickSummary> summaries = reader.get_summaries(
       get_tick_parameter(request, "first", 0),
       std::min(get_tick_parameter(request, "count", kMaxSummaryCount), kMaxSummaryCount));
+  if (request.find_parameter("tables") == "0") {
+    for (TickSummary& summary : summaries) summary.congestion_table = {};
+  }
+  return summaries;
 }
 
 Bytes read_stored_records(RunReader& reader, const HttpRequest& request) {
@@ -68,9 +72,17 @@ Tick get_path_tick(const HttpRequest& request) {
   return parse_parameter<Tick>("tick", request.wildcards.at(1));
 }
 
+Workload classify_tick_read(const RunLookup& find_run, Workload workload, const HttpRequest& request) {
+  const Tick tick = get_path_tick(request);
+  if (find_run(request.wildcards.at(0))->get_progress().get_retention().has_state(tick)) return workload;
+  // The handler runs on this thread, and the threads of its recomputation inherit the priority.
+  lower_thread_priority();
+  return Workload::kRecomputation;
+}
+
 void add_run_routes(HttpServer& server, const RunLookup& find_run, const DefinitionLookup& find_definition) {
   using Handler = std::function<HttpResponse(RunReader&, const HttpRequest&)>;
-  const auto add_route = [&](const std::string& suffix, auto workload, const Handler& handler) {
+  const auto add_route = [&](const std::string& suffix, const auto& workload, const Handler& handler) {
     server.add_route("GET", "/runs/*" + suffix, workload, [find_run, handler](const HttpRequest& request) {
       return handler(*find_run(request.wildcards.at(0)), request);
     });
@@ -110,8 +122,10 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run, const Definit
   add_route("/ticks/*/layout.bin", Workload::kMetadata, [](RunReader& reader, const HttpRequest& request) {
     return make_array_response(encode_layout(reader.get_layout(get_path_tick(request))));
   });
-  const auto classify_entities = [](const HttpRequest& request) {
-    return is_small_read(get_box_parameter(request)) ? Workload::kSmallRead : Workload::kLargeRead;
+  const auto classify_entities = [find_run](const HttpRequest& request) {
+    return classify_tick_read(
+        find_run, is_small_read(get_box_parameter(request)) ? Workload::kSmallRead : Workload::kLargeRead,
+        request);
   };
   add_route("/ticks/*/entities.bin", classify_entities, [](RunReader& reader, const HttpRequest& request) {
     const Box3 box = get_box_parameter(request);
@@ -121,7 +135,18 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run, const Definit
   add_route("/ticks/*/records.bin", Workload::kLargeRead, [](RunReader& reader, const HttpRequest& request) {
     return make_array_response(read_stored_records(reader, request));
   });
-  add_route("/ticks/*/density.bin", Workload::kSmallRead, [](RunReader& reader, const HttpRequest& request) {
+  const HttpServer::Classifier classify_density =
+      std::bind_front(classify_tick_read, find_run, Workload::kSmallRead);
+  add_route("/ticks/*/density-records.bin", classify_density,
+            [](RunReader& reader, const HttpRequest& request) {
+              Bytes body;
+              for (const Bytes& payload : reader.read_density_records(get_path_tick(request))) {
+                append_varint(body, payload.size());
+                append_bytes(body, payload);
+              }
+              return make_array_response(std::move(body));
+            });
+  add_route("/ticks/*/density.bin", classify_density, [](RunReader& reader, const HttpRequest& request) {
     const std::vector<DensityCell> cells = reader.read_density(get_path_tick(request));
     if (request.parameters.contains("surfaces")) return make_array_response(cells);
     return make_array_response(request.parameters.contains("connectors") ? remove_surface_cells(cells)

@@ -20,6 +20,9 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run, const Definit
 /// The second wildcard of a route under /runs/ID/ticks/T. Throws InputError.
 Tick get_path_tick(const HttpRequest& request);
 
+/// For a route under /runs/ID/ticks/T: Workload::kRecomputation if that tick is thinned, and else `workload`.
+Workload classify_tick_read(const RunLookup& find_run, Workload workload, const HttpRequest& request);
+
 /// Parses a decimal parameter. Throws InputError.
 uint32_t parse_unsigned_parameter(std::string_view name, std::string_view text);
 

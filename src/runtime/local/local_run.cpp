@@ -155,7 +155,7 @@ bool needs_repair(const fs::path& directory, const RunManifest& manifest) {
 
 /// Returns when the run is finished and has two copies of everything, or a stop signal has arrived.
 void supervise_run(Supervisor& supervisor, const TransientFiles& transient_files, ClusterClient& client,
-                   const RunRequest& request, const std::function<void(const RunStatus&)>& report_status) {
+                   const RunRequest& request, const StatusObserver& report_status) {
   const Clock::time_point start_time = Clock::now();
   bool is_submitted = false;
   RunStatus status;
@@ -179,7 +179,7 @@ void supervise_run(Supervisor& supervisor, const TransientFiles& transient_files
       status.waiting_node.reset();
       status.waiting_reason = fmt::format("the coordinator ({})", error.what());
     }
-    report_status(status);
+    report_status(client, status);
     if (has_run_finished(status) && is_replicated) return;
     std::this_thread::sleep_for(
         std::clamp<Clock::duration>((Clock::now() - start_time) / 100, kMinPollInterval, kMaxPollInterval));
@@ -190,7 +190,7 @@ void supervise_run(Supervisor& supervisor, const TransientFiles& transient_files
 /// full disk, as etcd does.
 bool run_until_disk_is_full(const fs::path& directory, const LocalClusterConfig& config,
                             const RunRequest& request, const std::function<bool()>& is_lock_replaced,
-                            const std::function<void(const RunStatus&)>& report_status) {
+                            const StatusObserver& report_status) {
   const TransientFiles transient_files(directory, is_lock_replaced);
   try {
     fs::create_directories(get_world_directory(directory));
@@ -237,7 +237,7 @@ void check_disk_space(const fs::path& directory, const World& world, const RunDe
 }
 
 void run_local_cluster(const fs::path& run_directory, const LocalRunOptions& requested_options,
-                       const std::function<void(const RunStatus&)>& report_status) {
+                       const StatusObserver& report_status) {
   const RunManifest manifest = read_run_manifest(run_directory);
   const fs::path directory = fs::canonical(run_directory);
   const FileDescriptor lock = acquire_lock_file(get_run_lock_path(directory), kLockTimeout);

@@ -20,11 +20,15 @@ struct LocalRunOptions {
 void check_disk_space(const std::filesystem::path& directory, const World& world,
                       const RunDefinition& definition, const RunOptions& options);
 
+class ClusterClient;
+
+using StatusObserver = std::function<void(ClusterClient&, const RunStatus&)>;
+
 /// Runs the run in `directory` (storage/run_directory.h) from its last committed tick to its end, on a local
 /// cluster that it starts, keeps running and stops. Calls `report_status` several times a second. Throws
 /// InputError when another process is running it. After any exception or signal, it can be called again.
 /// While it runs, SIGINT, SIGTERM and SIGHUP stop the cluster and then end the process.
 void run_local_cluster(const std::filesystem::path& directory, const LocalRunOptions& options,
-                       const std::function<void(const RunStatus&)>& report_status);
+                       const StatusObserver& report_status);
 
 }  // namespace throng

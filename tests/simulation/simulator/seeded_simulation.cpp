@@ -168,9 +168,10 @@ class SeededSimulation {
   void submit_fork() {
     const Tick tick_count = cluster_.get_checker().get_committed_tick_count(kRun);
     if (tick_count == 0) return;
-    // Under retention, only recent ticks can be forked.
-    const Tick choice_count =
-        options_.retained_tick_count == 0 ? tick_count : std::min(tick_count, options_.retained_tick_count);
+    // Under retention, most forks share recent ticks, which the parent's thinning must spare.
+    const Tick choice_count = options_.retained_tick_count == 0 || tick_count % 3 == 0
+                                  ? tick_count
+                                  : std::min(tick_count, options_.retained_tick_count);
     const auto tick = static_cast<Tick>(tick_count - 1 - random_.draw_index(choice_count));
     spdlog::info("forking at tick {}", tick);
     fork_reference_ = make_closure_run(reference_, tick);

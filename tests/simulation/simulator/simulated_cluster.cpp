@@ -394,11 +394,10 @@ void SimulatedCluster::accept_answer(RunId run, const std::exception_ptr& error)
     confirmed_runs_.insert(run);
     if (are_checks_enabled_ && !has_damaged_disks) checker_.check_inputs(run, list_disks(true), 2);
   } catch (const InputError& refusal) {
-    // The parent of a fork may be lost with all its copies, deleted or thinned meanwhile.
+    // The parent of a fork may be lost with all its copies, or deleted meanwhile.
     const auto& fork = requests_.at(run).fork;
     const bool is_expected =
-        fork && ((has_lost_metadata() && has_damaged_disks) || !requests_.contains(fork->ancestors.front()) ||
-                 std::string_view(refusal.what()).starts_with("the parent has thinned"));
+        fork && ((has_lost_metadata() && has_damaged_disks) || !requests_.contains(fork->ancestors.front()));
     require_condition(is_expected || !are_checks_enabled_, "run {} is refused: {}", run, refusal.what());
     spdlog::info("run {} is refused: {}", run, refusal.what());
     forget_run(run);

@@ -39,6 +39,15 @@ TEST(MetroTest, LargestMetroHasItsStatedProperties) {
   EXPECT_GE(parks.agent_count / parks.exit_count, 5 * (shelters.agent_count / shelters.exit_count));
 }
 
+// Benchmarks of different versions are comparable only while these files stay the same, byte for byte.
+TEST(MetroTest, IsFrozen) {
+  const auto compute_metro_checksum = [](const MetroOptions& options) {
+    return compute_checksum(view_as_bytes(format_scenario(generate_metro(options).scenario)));
+  };
+  EXPECT_EQ(compute_metro_checksum({5'000'000, 1}), 1U);
+  EXPECT_EQ(compute_metro_checksum({20'000, 9}), 2U);
+}
+
 TEST(MetroTest, SeedChangesTheLayout) {
   EXPECT_NE(generate_metro({5'000, 1}).scenario.levels[0].walkable,
             generate_metro({5'000, 2}).scenario.levels[0].walkable);

@@ -1,1 +1,1 @@
-throng_add_test(query throng_query)
+throng_add_test(query throng_query throng_compiler)

@@ -167,8 +167,10 @@ void RunArchive::copy_parent_history() {
     }
     const auto parent = std::make_shared<const History>(std::move(scan.assembled->history));
     Retention retention = parent->get_retention();
+    // A fork of a thinned tick has the whole interval of that tick thinned.
     if (const Tick tick = get_spec().shared_tick_count() - 1; retention.thinned_tick_count > tick)
-      retention.thinned_tick_count = tick - tick % retention.interval_ticks;
+      retention.thinned_tick_count =
+          (tick + retention.interval_ticks - 1) / retention.interval_ticks * retention.interval_ticks;
     committer_->set_retention(retention);
     // An earlier leader may have copied the first ticks.
     write_history([this, parent] { append_shared_ticks(parent, committer_->get_durable_tick_count()); });

@@ -190,10 +190,14 @@ void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
     is_completed_ = is_final || tick_count > last_tick;
     if (is_completed_) return;
     examined_audit_number_ = archive_.get_repairer().get_audit_number();
+    // A fork of a thinned tick recomputes the ticks since the retained one, which must have their stored
+    // digests.
+    const Tick stored_count =
+        tick_count > 0 ? archive_.get_history().get_retention().find_stored_tick(tick_count - 1) + 1 : 0;
     controller_ = std::make_unique<GenerationController>(
         environment_, node_client_, archive_, planner_, allocated_nodes_, generation,
-        GenerationGoal{tick_count, last_tick, has_started_generation_, needs_inventory_,
-                       max_rollback_tick_count_},
+        GenerationGoal{is_extending_ ? stored_count : tick_count, last_tick, has_started_generation_,
+                       needs_inventory_, max_rollback_tick_count_},
         [this](const GenerationEnd& end) { handle_generation_end(end); });
   }));
 }

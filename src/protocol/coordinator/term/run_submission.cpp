@@ -77,10 +77,6 @@ void validate_fork(RunArchive& parent, const RunDefinition& definition, Tick tic
   if (!definition.has_same_states(parent.get_definition(), tick)) {
     throw InputError("the fork's definition differs from its parent's before tick {}", tick);
   }
-  if (const Retention& retention = parent.get_history().get_retention(); !retention.has_state(tick)) {
-    throw InputError("the parent has thinned tick {}: only multiples of {} remain below tick {}", tick,
-                     retention.interval_ticks, retention.thinned_tick_count);
-  }
   const Tick tick_count = parent.get_history().get_committed_tick_count();
   if (tick < tick_count) return;
   if (parent.is_finished() || parent.is_stopped())
@@ -289,7 +285,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
 
   void list_run() {
     if (!is_listed()) {
-      // Since the first check, the parent may have been deleted or thinned. From here on, the entry protects
+      // Since the first check, the parent may have been deleted. From here on, the entry protects
       // the records that the fork shares.
       if (!check_admission()) return retry_step(&Submission::list_run, "the fork's parent is loading");
       // A run that the nodes already hold may be of an earlier release.

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+
+#include "query/run_reader.h"
+#include "reference/reference_simulation.h"
+
+// Recomputes the ticks that retention has thinned (docs/protocol.md#retention).
+
+namespace throng {
+
+/// What a simulation needs in order to continue the run from the committed `tick`.
+ReferenceSimulation::Start read_simulation_start(RunReader& reader, Tick tick);
+
+/// What the recomputation of one thinned tick takes.
+struct ReplayCost {
+  /// The greater of the counts at the retained tick and at the recomputed one.
+  uint64_t entity_count = 0;
+  Tick step_count = 0;
+
+  uint64_t count_entity_steps() const { return entity_count * step_count; }
+};
+
+/// `tick` is thinned.
+ReplayCost estimate_replay_cost(RunReader& reader, Tick tick);
+
+using WorldLoader = std::function<std::shared_ptr<const World>()>;
+
+/// Steps the whole world from the retained tick before the thinned `tick`, on all cores, and calls `visit`
+/// with the result. Throws InputError for a run of another model version, and CorruptDataError unless the
+/// result has the committed digest.
+///
+/// A process replays one tick at a time. It keeps the models and the last ticks of two runs for a minute, so
+/// that a later tick of the same interval costs only the steps in between.
+void replay_tick(RunReader& reader, const WorldLoader& load_world, Tick tick,
+                 const std::function<void(const ReferenceSimulation&)>& visit);
+
+/// As RunReader::read_entities and RunReader::read_density_records, with replay_tick.
+std::vector<Entity> replay_entities(RunReader& reader, const WorldLoader& load_world, Tick tick,
+                                    const Box3& box);
+std::vector<Bytes> replay_density_records(RunReader& reader, const WorldLoader& load_world, Tick tick);
+
+}  // namespace throng
