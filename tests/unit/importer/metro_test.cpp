@@ -44,8 +44,8 @@ TEST(MetroTest, IsFrozen) {
   const auto compute_metro_checksum = [](const MetroOptions& options) {
     return compute_checksum(view_as_bytes(format_scenario(generate_metro(options).scenario)));
   };
-  EXPECT_EQ(compute_metro_checksum({5'000'000, 1}), 1U);
-  EXPECT_EQ(compute_metro_checksum({20'000, 9}), 2U);
+  EXPECT_EQ(compute_metro_checksum({5'000'000, 1}), 7358271571362653680U);
+  EXPECT_EQ(compute_metro_checksum({20'000, 9}), 14417836623739578806U);
 }
 
 TEST(MetroTest, SeedChangesTheLayout) {
