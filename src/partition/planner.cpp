@@ -46,7 +46,7 @@ struct Planner::State {
   RegionTree tree{domain};
   SplitRule split_rule;
   RoundPlanner rounds{{options.round_ticks != kDrawnRoundTicks ? options.round_ticks : 0,
-                       options.split_threshold != 0 && options.split_threshold < kMinAdaptiveThreshold}};
+                       is_fine_partition(options.split_threshold)}};
   /// As last given, and as a table.
   std::vector<PlannerNode> given_nodes;
   NodeTable node_table;
@@ -221,6 +221,10 @@ struct Planner::State {
     return publish_map();
   }
 };
+
+bool is_fine_partition(uint32_t split_threshold) {
+  return split_threshold != 0 && split_threshold < kMinAdaptiveThreshold;
+}
 
 void check_round_ticks(Tick round_ticks) {
   if (round_ticks != 0 && round_ticks != kDrawnRoundTicks &&

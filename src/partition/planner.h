@@ -25,6 +25,9 @@ struct PlannerOptions {
   Tick round_ticks = 0;
 };
 
+/// Whether PlannerOptions::split_threshold asks for regions on all nodes, whatever that costs.
+bool is_fine_partition(uint32_t split_threshold);
+
 /// Throws InputError unless `round_ticks` is valid in PlannerOptions.
 void check_round_ticks(Tick round_ticks);
 

@@ -60,6 +60,18 @@ SIMULATION_TEST(CommitPathTest, CommitsWaitWhileNoCheckpointCompletes) {
   EXPECT_EQ(cluster.run_until_finished(kRun).counters.recovery_count, 0);
 }
 
+SIMULATION_TEST(CommitPathTest, ANewMapDoesNotWaitForGrantedTicksThatHaveBecomeSlow) {
+  FastCluster cluster(4ms);
+  cluster.run_until_committed(kRun, 2000);
+  cluster.get_system().timing.compute = 100ms;
+  const NodeId node = cluster.find_busiest_node().id;
+  cluster.call_leader(
+      [&](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, true, callback); });
+  cluster.run_until("the node has no regions", [&] { return cluster.get_node_status(node).run == 0; }, 10s);
+  cluster.get_system().timing.compute = 300us;
+  EXPECT_EQ(cluster.run_until_finished(kRun).counters.recovery_count, 0);
+}
+
 SIMULATION_TEST(CommitPathTest, AnIdleNodeGetsNeitherGrantsNorTables) {
   TestCluster cluster({3, 3, 1});
   cluster.options.split_threshold = 1000;

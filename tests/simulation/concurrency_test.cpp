@@ -61,6 +61,22 @@ SIMULATION_TEST(KnownIssueTest, ALeaderBuildsTheModelsOfTwoRunsConcurrently) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(consecutive_tasks.size(), 1), "actual: 2 vs 1");
 }
 
+SIMULATION_TEST(ConcurrencyTest, ARunGetsTheNodesThatDoNotMakeAnotherFaster) {
+  TestCluster cluster({8, 8, 1});
+  // It has few agents, but its fine partition uses any number of nodes.
+  cluster.start_run();
+  const ReferenceRun& small_run = get_test_run(0);
+  cluster.submit_run(small_run, small_run.make_request(kSecondRun, {.ticks_per_second = 10}));
+  cluster.run_until("the second run needs one owner", [&] {
+    const std::optional<RunStatus> status = cluster.find_run_status(kSecondRun);
+    return status && status->balance.useful_node_count == 1;
+  });
+  cluster.run_until(
+      "it keeps that, a replica and a spare", [&] { return list_run_nodes(cluster, kRun).size() == 5; }, 3s);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+  EXPECT_EQ(cluster.finish_run(kSecondRun).counters.recovery_count, 0);
+}
+
 SIMULATION_TEST(ConcurrencyTest, AnUrgentForkSuspendsItsParentUnderAnyLeader) {
   TestCluster cluster({3, 3, 2});
   cluster.options.ticks_per_second = 10;

@@ -163,7 +163,7 @@ void GenerationController::start_nodes(StartPlan& plan) {
     participants_.find_participant(loader)->needed_tick_count = first_tick_ + 1;
   participants_.record_holders(plan.holders, first_tick_);
   participants_.record_map(*plan.map, first_tick_);
-  committer_.edit_counters().recovery_count += goal_.is_recovery ? 1 : 0;
+  committer_.edit_counters().recovery_count += goal_.is_recovery && !goal_.follows_revocation ? 1 : 0;
   send_start(plan, plan.map->encoding);
   next_grant_.clear_addresses();
   start_tables();
@@ -327,6 +327,15 @@ void GenerationController::handle_commit(const CommitEvent& event) {
   tables_.drop_earlier_tables(tick);
   archive_.get_repairer().start_wide_checkpoint_if_due();
   advance_window();
+  const Tick granted_count = horizon_ - tick;
+  slowdown_.record_commit(scheduler_.get_time(), watermark_tick_count_,
+                          granted_count - std::min(granted_count, window_.get_size()));
+  const bool has_next_map =
+      !planned_maps_.empty() || assembler_->get_last_epoch() != assembler_->get_current_epoch();
+  if (slowdown_.has_slowed_down() && has_next_map) {
+    end_generation(GenerationEnd::Kind::kRevoked,
+                   fmt::format("a new map would wait for {} slow ticks", granted_count));
+  }
 }
 
 void GenerationController::advance_window() {

@@ -9,6 +9,7 @@
 #include "protocol/coordinator/execution/pacer.h"
 #include "protocol/coordinator/execution/participant_set.h"
 #include "protocol/coordinator/execution/run_planner.h"
+#include "protocol/coordinator/execution/slowdown_detector.h"
 #include "protocol/coordinator/execution/table_builder.h"
 #include "protocol/coordinator/execution/table_distributor.h"
 
@@ -45,6 +46,7 @@ class GenerationController {
   bool has_committed_tick() const { return is_started() && get_uncommitted_tick() > first_tick_; }
   /// At the last assembled tick; requires is_started.
   uint64_t get_agent_count() const { return assembler_->get_previous_state().agent_count; }
+  const LoadBalance& get_balance() const { return balance_; }
   /// Whether an uncommitted tick depends on `node`.
   bool needs_node(NodeId node);
   std::vector<NodeId> list_needed_nodes();
@@ -109,6 +111,7 @@ class GenerationController {
   Tick last_tick_;
   Tick horizon_ = 0;
   HorizonWindow window_;
+  SlowdownDetector slowdown_;
   /// Successors of the last granted map, each for the first tick beyond the horizon.
   std::deque<std::shared_ptr<const PlannedMap>> planned_maps_;
   std::vector<std::string> load_reports_;

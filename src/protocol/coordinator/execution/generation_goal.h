@@ -19,6 +19,8 @@ struct GenerationGoal {
   bool needs_inventory = false;
   /// As in CoordinatorConfig.
   Tick max_rollback_tick_count = 0;
+  /// The previous generation was kRevoked, so the run's counters show no recovery.
+  bool follows_revocation = false;
 };
 
 struct GenerationEnd {
@@ -26,6 +28,8 @@ struct GenerationEnd {
     kCompleted,
     /// By the failure of a node, a link or a disk.
     kInterrupted,
+    /// Without a failure, because a new map should not wait for the granted ticks.
+    kRevoked,
     /// Because a record of the tick to restore is absent or corrupt.
     kMissingRecords,
     /// By a failure of the model or of a check, which may be deterministic.

@@ -197,7 +197,7 @@ void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
     controller_ = std::make_unique<GenerationController>(
         environment_, node_client_, archive_, planner_, allocated_nodes_, generation,
         GenerationGoal{is_extending_ ? stored_count : tick_count, last_tick, has_started_generation_,
-                       needs_inventory_, max_rollback_tick_count_},
+                       needs_inventory_, max_rollback_tick_count_, is_revoked_},
         [this](const GenerationEnd& end) { handle_generation_end(end); });
   }));
 }
@@ -216,6 +216,7 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   controller_.reset();
   is_completed_ = end.kind == GenerationEnd::Kind::kCompleted;
   final_audit_number_.reset();
+  is_revoked_ = end.kind == GenerationEnd::Kind::kRevoked;
   if (!is_completed_) archive_.get_repairer().request_audit();
   if (end.kind == GenerationEnd::Kind::kFailed) {
     spdlog::error("a generation of run {:016x} failed: {}", archive_.get_run(), end.reason);
@@ -231,8 +232,8 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
     }
   }
   if (!is_completed_)
-    spdlog::warn("recovering after tick {}: {}", int64_t{committer_.get_durable_tick_count()} - 1,
-                 end.reason);
+    spdlog::log(is_revoked_ ? spdlog::level::info : spdlog::level::warn, "recovering after tick {}: {}",
+                int64_t{committer_.get_durable_tick_count()} - 1, end.reason);
   if (++uncommitted_generation_count_ <= kMaxUndelayedGenerationCount) return advance_run();
   is_busy_ = true;
   scheduler_.start_timer(kGenerationDelay, [this] { is_busy_ = false; });

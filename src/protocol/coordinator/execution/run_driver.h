@@ -78,6 +78,8 @@ class RunDriver {
   bool is_extending_ = false;
   /// Whether records were missing since the last commit.
   bool needs_inventory_ = false;
+  /// Whether the last generation was revoked.
+  bool is_revoked_ = false;
   int consecutive_failure_count_ = 0;
   /// The nodes that have failed a generation since the last commit, by host.
   std::map<std::string, std::set<NodeId>> failed_nodes_;

@@ -257,7 +257,7 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
     const size_t min_count = count_needed_nodes(request.agent_count, kMaxAgentsPerThread, threads_per_node);
     const size_t useful_count = request.useful_node_count;
     const size_t desired_count =
-        useful_count != 0 ? useful_count + 1 + useful_count / kSpareNodeDivisor
+        useful_count != 0 ? std::max<size_t>(useful_count, 2) + 1 + useful_count / kSpareNodeDivisor
                           : count_needed_nodes(request.agent_count, kMinAgentsPerThread, threads_per_node);
     shares.push_back(
         {&demands[index], request.rank, request.agent_count, min_count, std::max(min_count, desired_count)});

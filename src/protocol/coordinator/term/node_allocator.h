@@ -21,7 +21,7 @@ struct RunDemand {
   std::set<NodeId> preferred_nodes;
   /// The nodes on which its uncommitted ticks depend. It releases one only with two other hosts to move to.
   std::vector<NodeId> held_nodes;
-  /// The node count with which it would be fastest; zero if that is unknown.
+  /// The number of owners with which it would be fastest; zero if that is unknown.
   size_t useful_node_count = 0;
   /// As in RunOptions.
   uint32_t priority = 0;

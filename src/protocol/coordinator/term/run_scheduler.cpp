@@ -46,11 +46,16 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
     if (is_new) {
       scheduled.demand.group = make_group_key(*archive);
       scheduled.demand.priority = archive->get_spec().priority();
+      if (is_fine_partition(archive->get_spec().split_threshold()))
+        scheduled.demand.useful_node_count = kNoIndex;
       update_demand(*archive, scheduled.demand);
     }
     if (const GenerationController* const controller = scheduled.get_controller();
-        controller != nullptr && controller->has_committed_tick())
+        controller != nullptr && controller->has_committed_tick()) {
       scheduled.demand.agent_count = controller->get_agent_count();
+      if (const size_t count = controller->get_balance().useful_node_count; count != 0)
+        scheduled.demand.useful_node_count = count;
+    }
     scheduled.demand.is_recomputation = get_run_state(archive->get_entry()) > RunState::kRunning;
     if (scheduled.driver ? !scheduled.driver->needs_nodes() : awaits_registrations(*archive)) continue;
     demands.push_back(scheduled.demand);
