@@ -17,7 +17,17 @@ Box3 LaneSegment::compute_box(int32_t radius_mm) const {
 }
 
 size_t find_segment(LanePath path, int32_t offset_mm) {
-  return std::ranges::upper_bound(path.subspan(1), offset_mm, {}, &LaneSegment::offset_mm) - path.begin() - 1;
+  // The loads of a scan are independent, so their cache misses overlap.
+  constexpr size_t kMaxScannedCount = 12;
+  size_t first = 0;
+  while (path.size() > kMaxScannedCount) {
+    const size_t half = path.size() / 2;
+    const size_t skipped = path[half].offset_mm <= offset_mm ? half : 0;
+    first += skipped;
+    path = path.subspan(skipped, path.size() - half);
+  }
+  for (const LaneSegment& segment : path.subspan(1)) first += segment.offset_mm <= offset_mm ? 1 : 0;
+  return first;
 }
 
 void append_path(LanePath path, int32_t begin_mm, int32_t end_mm, std::vector<LaneSegment>& output) {

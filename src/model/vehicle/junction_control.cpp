@@ -165,15 +165,23 @@ void JunctionControls::list_junctions(const Traffic& traffic, std::span<const Si
     for (const uint32_t street : network.rings[ring].streets.select_from(network.ring_streets))
       junctions_.emplace_back(ring, network.streets[street].end_junction);
   };
-  for (const SignalEntity& signal : signals) {
-    if (signal.owned_index != kNoIndex) add_junction(signal.junction);
-  }
+  // A signal without a head in its range keeps its state.
+  const auto has_owned_signal = [&](const LaneEntry& head, const Street& street) {
+    if (street.length_mm - head.front_mm >
+        compute_detection_distance_mm(JunctionControl::kActuatedSignal, street.max_step_mm, head.step_mm))
+      return false;
+    const auto signal = std::ranges::lower_bound(signals, street.end_junction, {}, &SignalEntity::junction);
+    return signal != signals.end() && signal->junction == street.end_junction &&
+           signal->owned_index != kNoIndex;
+  };
   uint32_t head_lane = kNoIndex;
   for (const LaneEntry& entry : traffic.lanes.get_entries()) {
     if (entry.lane == head_lane || !entry.needs_grant()) continue;
     head_lane = entry.lane;
-    if (entry.vehicle->owned_index != kNoIndex && traffic.is_requesting(entry))
-      add_junction(network.get_street(entry.lane).end_junction);
+    const Street& street = network.get_street(entry.lane);
+    if ((entry.vehicle->owned_index != kNoIndex && traffic.is_requesting(entry)) ||
+        has_owned_signal(entry, street))
+      add_junction(street.end_junction);
   }
   std::ranges::sort(junctions_);
   junctions_.erase(std::ranges::unique(junctions_).begin(), junctions_.end());

@@ -51,17 +51,35 @@ void step_linearly(const StepCall& call, uint32_t index) {
   call.tally_remaining_entity(entity);
 }
 
+/// The first, the middle and the last, which are all cache lines of a short array.
+template <typename T>
+[[gnu::always_inline]] inline void prefetch_elements(std::span<const T> elements) {
+  if (elements.empty()) return;
+  __builtin_prefetch(&elements.front());
+  __builtin_prefetch(&elements[elements.size() / 2]);
+  __builtin_prefetch(&elements.back());
+}
+
 [[gnu::always_inline]] inline void prefetch_path(const RoadNetwork& network, uint32_t lane_index) {
   const Lane& lane = network.lanes[lane_index];
   __builtin_prefetch(&network.streets[lane.street]);
-  __builtin_prefetch(&network.segments[lane.segments.first]);
-  __builtin_prefetch(network.turns.data() + lane.turns.first);
+  prefetch_elements(network.get_path(lane));
+  prefetch_elements(lane.turns.select_from(network.turns));
+}
+
+[[gnu::always_inline]] inline void prefetch_granted_turn(const RoadNetwork& network, const Entity& vehicle) {
+  const Grants grants(vehicle.is_parked() ? 0 : static_cast<uint16_t>(vehicle.timer));
+  if (grants.is_empty()) return;
+  const Turn& turn = network.turns[network.lanes[get_vehicle_lane(vehicle)].turns.first + grants.get_first()];
+  prefetch_elements(network.get_path(turn));
+  __builtin_prefetch(&network.lanes[turn.to_lane]);
 }
 
 void finish_spawn_point_step(const StepCall& call, const RoadConditions& conditions, uint32_t index) {
   Entity& spawn_point = call.output.next[index];
   advance_spawn_point(conditions, spawn_point, call.output.births);
-  if (spawn_point.progress == conditions.population.cohorts[spawn_point.cohort].count) {
+  if (spawn_point.progress != call.owned[index].progress &&
+      spawn_point.progress == conditions.population.cohorts[spawn_point.cohort].count) {
     call.remove_entity(index);
   } else {
     call.tally_remaining_entity(spawn_point);
@@ -99,7 +117,11 @@ void TrafficStep::continue_vehicles(const StepCall& call, const RoadConditions& 
   });
   for (const uint32_t index : nonlinear_indices_)
     prefetch_path(conditions.network, get_vehicle_lane(call.owned[index]));
-  for (const uint32_t index : nonlinear_indices_) {
+  for (size_t row = 0; row < nonlinear_indices_.size(); ++row) {
+    constexpr size_t kPrefetchDistance = 4;
+    if (row + kPrefetchDistance < nonlinear_indices_.size())
+      prefetch_granted_turn(conditions.network, call.owned[nonlinear_indices_[row + kPrefetchDistance]]);
+    const uint32_t index = nonlinear_indices_[row];
     if (!try_nonlinear_step(call, conditions, index)) step_linearly(call, index);
   }
 }
@@ -117,6 +139,11 @@ bool TrafficStep::load_entities(const StepCall& call, const RoadConditions& cond
     const bool is_owned = index < call.owned.size();
     if (!is_owned && !has_owned_traffic) break;
     const Entity& entity = get_entity(index);
+    if (entity.is_parked() && entity.is_trapped() && !conditions.routes.has_closure_change()) {
+      // It keeps its state, and affects no decision.
+      if (is_owned) call.tally_remaining_entity(entity);
+      continue;
+    }
     if (entity.get_kind() == EntityKind::kVehicle) {
       vehicle_keys_.push_back({get_vehicle_lane(entity), index});
       __builtin_prefetch(&conditions.network.lanes[get_vehicle_lane(entity)]);
@@ -137,6 +164,8 @@ bool TrafficStep::load_entities(const StepCall& call, const RoadConditions& cond
     constexpr size_t kPrefetchDistance = 8;
     if (row + kPrefetchDistance < vehicle_keys_.size())
       prefetch_path(conditions.network, vehicle_keys_[row + kPrefetchDistance].lane);
+    if (row + kPrefetchDistance / 2 < vehicle_keys_.size())
+      prefetch_granted_turn(conditions.network, get_entity(vehicle_keys_[row + kPrefetchDistance / 2].index));
     const uint32_t index = vehicle_keys_[row].index;
     vehicles_.push_back(conditions.codec.decode_vehicle(get_entity(index), call.tick));
     vehicles_.back().owned_index = index < call.owned.size() ? index : kNoIndex;

@@ -31,6 +31,8 @@ void VehicleSubsystem::create_entities(const Box3& box, std::vector<Entity>& ent
 void VehicleSubsystem::prepare_step(const StepCall& call) const {
   if (!vehicles_.has_lanes()) return;
   call.get_buffers<VehicleSubsystem>().load_entities(vehicles_, call);
+  // Vehicles read pedestrians only at a decision.
+  if (!is_decision_tick(call.tick + 1)) return;
   const std::span<const Entity> owned = call.owned;
   for (const uint32_t index : call.workspace.wide_indices) {
     const Entity& entity = index < owned.size() ? owned[index] : call.halo[index - owned.size()];
