@@ -98,3 +98,34 @@ Three overloaded two-way grids take 1,549, 1,375 and 1,792 s instead of 1,409, 1
 
 Seed 349 remains at 1.24. Cars that cut in from rest break the platoons of a discharging lane, and the heads of all lanes change their plans together. The variants above that address these did not help.
 The saturated signals of seed 272 pass about half of what the earlier model's junctions without signals did: 2,894 s against 1,440 s.
+
+## The queue behind the head
+
+A trace of seed 349 showed the cause. The heads of all six lanes before a signal planned the same next lane, and changed to the other together every 20 to 30 s, so one of two free roads was always idle.
+A vehicle counts in the queue of its planned movement, and even a head was charged that whole queue, which is behind it. So all left the longer queue at once, which moved the queue. Seeds 206 and 238 recovered with the same change.
+
+"Mean" is the geometric mean of the open times of seeds 1 to 40, and in the second table 1 to 30; these are not among the sweep's 201 to 400. A ratio varies by about 0.04 with any change.
+
+| The delay of a movement on the driver's own street | Mean, s | Ratios of 349, 206, 238 |
+| --- | --- | --- |
+| Counts in full | 965 | 1.24, 1.21, 1.21 |
+| On a correct lane, by the share of the street ahead; kept | 913 | 1.23, 1.03, 1.04 |
+| The same on any lane | 921 | 1.11, 1.03, 1.07 |
+| On a correct lane, falls to zero over the last 100 m | 923 | 1.12, 1.04, 1.09 |
+| In full, and 300 s more for a U-turn | 957 | 1.13, 1.16, 1.18 |
+| In full, and births divert for a third of the wait | 965 | 1.20, 1.15, 1.25 |
+| The kept rule, with a review of the route every 1, 4 (kept) or 8 s | 912, 919, 921 | 1.18, 1.21, 1.22 for 349 |
+
+The sweep then had 190 ratios of at most 1.1, but a maximum of 1.28: in seed 310, a signal starves an origin whose 200 waiting cars counted as 15. In seeds 348 and 349, cars that had spent their allowance
+cut across to a queue from a lane that leads to a free exit.
+
+| From there | Mean, s | 310, 348, 349 | Other effect |
+| --- | --- | --- | --- |
+| No change | 880 | 1.28, 1.21, 1.21 | |
+| 60 or 200 waiting births always count | 871; 866 | 1.11, 1.20, 1.19; 1.16, 1.22, 1.17 | With 200, a free ring loses a quarter of its capacity |
+| 200, and flows are also measured before an arrival | 866 | 1.16, 1.22, 1.17 | No queue sends anybody to a far exit |
+| 200 while a queue holds them back; kept | 874 | 1.18, 1.20, 1.23 | The sweep has 192, and 1.23 |
+| That, and a long detour at any time | 869 | 1.18, 1.20, 1.10 | 6 to 14 of 1,600 cars circle |
+| That, if it has at most a sixteenth of the delay; kept | 871 | 1.18, 1.20, 1.15 | None circles. The sweep has 192, and 1.20 |
+
+The sweeps of this section ran the benchmark's scenarios and selection in one process, without the command line.

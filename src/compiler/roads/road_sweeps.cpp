@@ -109,6 +109,7 @@ class TurnSweep {
               .center;
       box_.add_point({center.x, center.y});
     }
+    widen_swinging_bodies();
     box_ = box_.get_grown(static_cast<int32_t>(kMaxTouchDistanceMm / 2));
   }
 
@@ -147,6 +148,21 @@ class TurnSweep {
   }
 
  private:
+  /// In a hairpin, a body swings further between two poses than kSweepMarginMm covers.
+  void widen_swinging_bodies() {
+    constexpr float kMaxCoveredCosine = 0.95F;
+    for (size_t index = 1; index < bodies_.size(); ++index) {
+      const float cosine =
+          std::max(compute_dot(bodies_[index - 1].direction, bodies_[index].direction), 0.0F);
+      if (cosine >= kMaxCoveredCosine) continue;
+      const float swing_mm = kVehicleHalfLengthMm * std::sqrt((1 - cosine) / 2);
+      for (SweptRectangle& body : std::span(bodies_).subspan(index - 1, 2)) {
+        body.half_width_mm = std::max(body.half_width_mm, kVehicleHalfWidthMm + kSweepMarginMm + swing_mm);
+        body.half_length_mm = kVehicleHalfLengthMm + 2 * kSweepMarginMm;
+      }
+    }
+  }
+
   int32_t length_mm_;
   std::vector<SweptRectangle> bodies_;
   Box2 box_;

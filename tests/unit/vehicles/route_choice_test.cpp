@@ -6,6 +6,7 @@
 
 #include "model/core/subsystem_id.h"
 #include "model/vehicle/road_queues.h"
+#include "model/vehicle/route_choice.h"
 #include "scenario_text.h"
 #include "support/compiled_world.h"
 #include "support/seed_range.h"
@@ -141,6 +142,31 @@ vehicles:
   EXPECT_LT(compute_delay_ms(4, 12), compute_delay_ms(8, 12));
   EXPECT_LT(compute_delay_ms(4, 12), compute_delay_ms(4, 15));
   EXPECT_EQ(compute_delay_ms(12, 4), compute_delay_ms(12, 8));
+}
+
+TEST(RouteChoice, TheHeadOfAQueueIgnoresTheQueueBehindIt) {
+  const TrafficRun run(kRemoteLevel + R"yaml(
+roads:
+  - {id: approach, line: [[-300, 0], [0, 0]], lanes: 2, oneway: true}
+  - {id: right, line: [[0, 0], [0, -100], [200, -100], [200, 0]], oneway: true}
+  - {id: left, line: [[0, 0], [0, 100], [200, 100], [200, 0]], oneway: true}
+  - {id: last, line: [[200, 0], [300, 0]], lanes: 2, oneway: true}
+vehicles: [{id: cars, count: 1, from: [-290, 0], to: [300, 0]}]
+)yaml");
+  const RoadNetwork& network = run.get_network();
+  const Street& approach = network.streets[network.get_origins(network.flows[0])[0].street];
+  const uint32_t lane = approach.lanes.first;
+  KeyedSums sums;
+  add_birth_queue_term(lane, 800, sums);
+  const VehicleRouter router(run.get_model().get_world(), run.get_model().get_definition());
+  ThreadPool pool(1);
+  const VehicleRoutes routes(router, 100, encode_first_section(network, sums), nullptr, pool);
+  const auto count_wrong_lanes = [&](int32_t offset_mm) {
+    return network.turns[RouteChooser(routes, 100).find_route({.lane = lane}, lane, offset_mm).turn]
+        .wrong_lane_count;
+  };
+  EXPECT_EQ(count_wrong_lanes(0), 1);
+  EXPECT_EQ(count_wrong_lanes(approach.length_mm - 2 * kVehicleHalfLengthMm), 0);
 }
 
 TEST(RoadQueues, OnlyTheLanesOnACycleOfWaitingHeadsAreBlocked) {
