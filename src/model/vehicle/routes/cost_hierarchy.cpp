@@ -155,7 +155,7 @@ CostMetric::CostMetric(const CostHierarchy& hierarchy, std::span<const PathCost>
   }
 }
 
-CostField::CostField(const CostMetric& metric, std::span<const PathEnd> ends)
+PathCostField::PathCostField(const CostMetric& metric, std::span<const PathEnd> ends)
     : metric_(metric), front_costs_(metric.hierarchy_.fronts_.size()) {
   const CostHierarchy& hierarchy = metric.hierarchy_;
   // By front and row: the least known cost. The last elements pad the pivots of a front with few rows.
@@ -187,7 +187,7 @@ CostField::CostField(const CostMetric& metric, std::span<const PathEnd> ends)
   }
 }
 
-std::unique_ptr<PathCost[]> CostField::evaluate_front(uint32_t index) const {
+std::unique_ptr<PathCost[]> PathCostField::evaluate_front(uint32_t index) const {
   const CostHierarchy::Front& front = metric_.hierarchy_.fronts_[index];
   const CostMatrixShape& shape = front.shape;
   auto costs = std::make_unique_for_overwrite<PathCost[]>(shape.get_width());

@@ -11,7 +11,8 @@
 
 // The results of search_path_costs by nested dissection: Gaussian elimination with one dense matrix per
 // front, which is a customizable contraction hierarchy. CostHierarchy depends only on the graph, CostMetric
-// also on the edge costs, and CostField also on the ends of the paths. No result depends on the dissection.
+// also on the edge costs, and PathCostField also on the ends of the paths. No result depends on the
+// dissection.
 
 namespace throng {
 
@@ -24,7 +25,7 @@ class CostHierarchy {
 
  private:
   friend class CostMetric;
-  friend class CostField;
+  friend class PathCostField;
   class Builder;
 
   /// Consecutive border columns of a front that are also consecutive in its parent.
@@ -71,7 +72,7 @@ class CostMetric {
   CostMetric(const CostHierarchy& hierarchy, std::span<const PathCost> edge_costs);
 
  private:
-  friend class CostField;
+  friend class PathCostField;
 
   const CostHierarchy& hierarchy_;
   /// By front: its pivot rows, and then the pivot columns of its border rows.
@@ -79,10 +80,10 @@ class CostMetric {
 };
 
 /// The cost from every node to one set of ends. Each front is evaluated on first use. Thread-safe.
-class CostField {
+class PathCostField {
  public:
   /// `metric` must outlive the field.
-  CostField(const CostMetric& metric, std::span<const PathEnd> ends);
+  PathCostField(const CostMetric& metric, std::span<const PathEnd> ends);
 
   PathCost get_cost(uint32_t node) const {
     const CostHierarchy::NodeSlot slot = metric_.hierarchy_.node_slots_[node];

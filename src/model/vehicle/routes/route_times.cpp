@@ -43,7 +43,7 @@ RouteSearchGraph::RouteSearchGraph(const RoadNetwork& road_network) : network(ro
 }
 
 RouteTimes DestinationRoutes::evaluate_times(uint32_t node) const {
-  const auto get_cost = [&](const std::optional<CostField>& field) {
+  const auto get_cost = [&](const std::optional<PathCostField>& field) {
     return field ? field->get_cost(node) : kNoPathCost;
   };
   return decode_route_times(get_cost(fields_[kFreeOrder]), get_cost(fields_[kDelayedOrder]));

@@ -74,7 +74,7 @@ class DestinationRoutes {
   /// By route node; empty with a hierarchy.
   std::vector<RouteTimes> times_;
   /// With a hierarchy: of the free routes and, if there are delays, of the fastest ones.
-  std::array<std::optional<CostField>, 2> fields_;
+  std::array<std::optional<PathCostField>, 2> fields_;
 };
 
 /// The times to all destinations under one closure state and one set of delays. Thread-safe.
