@@ -40,6 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, help="default: that of `throng run`")
     parser.add_argument("--threads", type=int, help="per node; default: that of `throng run`")
     parser.add_argument("--split-threshold", type=int)
+    parser.add_argument("--round-ticks", type=int)
     parser.add_argument("--repeats", type=int, default=1, help="timed runs, one JSON object each")
     parser.add_argument("--reference", type=Path, help="the reference run's directory; created if absent")
     add_work_directory_argument(parser)
@@ -133,6 +134,7 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
         "nodes": arguments.nodes,
         "threads": arguments.threads,
         "split-threshold": arguments.split_threshold,
+        "round-ticks": arguments.round_ticks,
     }
     flags = [f"--{name}={value}" for name, value in options.items() if value is not None]
     output = directory / "run"
