@@ -121,9 +121,12 @@ class Series {
       sums["owned"] += output.state.entity_count;
       sums["sent"] += output.ghost_count;
       sums["bytes"] += output.ghost_bytes;
-      const bool is_ghost_heavy = output.received_ghost_count > output.state.entity_count;
+      sums["received"] += report.received_ghost_count;
+      sums["halo_pedestrians"] += report.halo_pedestrian_count;
+      sums["halo_traffic"] += report.halo_traffic_count;
+      const bool is_ghost_heavy = report.is_ghost_heavy();
       Tick& heavy_ticks = ghost_heavy_ticks_[costs.size()];
-      heavy_ticks = is_ghost_heavy ? heavy_ticks + kMinReportIntervalTicks : 0;
+      heavy_ticks = is_ghost_heavy ? heavy_ticks + report.interval_ticks : 0;
       sums["ghost_heavy"] += is_ghost_heavy ? 1 : 0;
       sums["idle"] += report.regions.empty() ? 1 : 0;
       sums["peers"] += peer_counts.emplace_back(inbox.size());
@@ -134,24 +137,27 @@ class Series {
       }
     }
     const double mean_cost = sums["cost"] / static_cast<double>(costs.size());
-    return {{"entities", sums["owned"]},
-            {"regions", cluster.get_map()->get_regions().size()},
-            {"max_depth", depth},
-            {"load_p95", divide_counts(get_percentile(costs, 0.95), mean_cost)},
-            {"load_max", divide_counts(get_percentile(costs, 1), mean_cost)},
-            {"node_ghosts", divide_counts(sums["sent"], sums["owned"])},
-            {"step_ghosts", divide_counts(sums["halo"], sums["owned"])},
-            {"ghost_bytes", divide_counts(sums["bytes"], sums["sent"])},
-            {"nodes_over_1", sums["ghost_heavy"]},
-            {"ticks_over_1", std::ranges::max(ghost_heavy_ticks_)},
-            {"idle_nodes", sums["idle"]},
-            {"cost_max_us", get_percentile(costs, 1) / (1000 * kMinReportIntervalTicks)},
-            {"peers_mean", sums["peers"] / static_cast<double>(costs.size())},
-            {"peers_max", get_percentile(peer_counts, 1)}};
+    return {
+        {"entities", sums["owned"]},
+        {"regions", cluster.get_map()->get_regions().size()},
+        {"max_depth", depth},
+        {"load_p95", divide_counts(get_percentile(costs, 0.95), mean_cost)},
+        {"load_max", divide_counts(get_percentile(costs, 1), mean_cost)},
+        {"node_ghosts", divide_counts(sums["received"], sums["owned"])},
+        {"halo_steps", divide_counts(sums["halo_pedestrians"] + sums["halo_traffic"], sums["owned"])},
+        {"halo_traffic", divide_counts(sums["halo_traffic"], sums["owned"])},
+        {"step_ghosts", divide_counts(sums["halo"], sums["owned"])},
+        {"ghost_bytes", divide_counts(sums["bytes"], sums["sent"])},
+        {"nodes_over_1", sums["ghost_heavy"]},
+        {"ticks_over_1", std::ranges::max(ghost_heavy_ticks_)},
+        {"idle_nodes", sums["idle"]},
+        {"cost_max_us", get_percentile(costs, 1) / (1000 * cluster.get_map()->get_intervals().report_ticks)},
+        {"peers_mean", sums["peers"] / static_cast<double>(costs.size())},
+        {"peers_max", get_percentile(peer_counts, 1)}};
   }
 
   std::vector<std::pair<std::string, std::vector<double>>> values_;
-  /// Per node, the time for which it has received more ghosts than it owns entities.
+  /// Per node, the time for which it has exceeded the bound on ghosts.
   std::vector<Tick> ghost_heavy_ticks_;
 };
 
@@ -174,7 +180,7 @@ void run_benchmark(const Model& model, ShardCluster& cluster, Tick tick_count, T
       tally.trapped_count += node.output.tally.trapped_count;
     }
     is_finished = model.is_finished(tick, tally);
-    if (tick % kMinReportIntervalTicks != 0) continue;
+    if (tick % cluster.get_map()->get_intervals().report_ticks != 0) continue;
     series.add_sample(cluster, tick % print_interval == 0);
     for (const ShardCluster::Node& node : cluster.get_nodes()) {
       for (const RegionLoad& region : node.report.regions) weights[region.key] = region.weight;
@@ -201,6 +207,7 @@ int run_program(int argument_count, char** arguments) {
   program.add_option("--ticks", tick_count)->capture_default_str();
   program.add_option("--print-every", print_interval)->check(CLI::PositiveNumber)->capture_default_str();
   program.add_option("--split-threshold", options.planner.split_threshold);
+  program.add_option("--round-ticks", options.planner.round_ticks, "Default: 1");
   program.add_option("--map-delay", options.map_delay_ticks, "Ticks from a plan to its effect")
       ->capture_default_str();
   program.add_flag("!--fixed", options.is_adaptive, "Keep the initial partition");

@@ -36,7 +36,7 @@ class RoundPlanner {
   /// has changed. The arguments are those of Planner::plan_next_map.
   bool update_choices(const NodeTable& nodes, Tick tick, Tick delay_ticks, const RunTiming& timing);
 
-  /// A new generation may start at an earlier tick, and its first map is due at once.
+  /// Discards the reports, because a new generation may start at an earlier tick.
   void start_generation();
 
   const MapIntervals& get_intervals() const { return intervals_; }
@@ -52,15 +52,27 @@ class RoundPlanner {
     /// Per tick, of those regions.
     uint64_t cost = 0;
   };
-  /// Sums over the reports since the last revision.
+  /// Sums over one node's reports since the last revision.
   struct Totals {
     double busy_time_ns = 0;
     double completed_cost = 0;
     double tick_count = 0;
   };
+  /// What was last measured with one round length. The other lengths predict it badly if the nodes wait for
+  /// other reasons too, or if their halos include other floors.
+  struct RoundSample {
+    /// What the busiest nodes waited per exchange.
+    double latency_ns = 0;
+    double border_factor = 0;
+    /// The number of owners if the bound on ghosts left further nodes idle, and else infinite.
+    double owner_limit = 0;
+    uint64_t revision = 0;
+  };
   class Estimator;
 
   std::optional<Estimator> make_estimator(const NodeTable& nodes, Tick tick, const RunTiming& timing);
+  /// Records a sample, and completes `estimator`, which has its ranges.
+  void calibrate_estimator(size_t node_count, const RunTiming& timing, Estimator& estimator);
   void update_report_interval(const RunTiming& timing);
 
   Options options_;
@@ -68,10 +80,11 @@ class RoundPlanner {
   uint32_t max_owner_count_ = UINT32_MAX;
   uint32_t useful_node_count_ = 0;
   std::map<NodeId, NodeLoad> loads_;
-  Totals totals_;
+  std::map<NodeId, Totals> totals_;
+  std::map<Tick, RoundSample> samples_;
+  uint64_t revision_count_ = 0;
   /// The next revision uses no report of an earlier tick.
-  Tick first_valid_tick_ = 0;
-  bool has_revised_ = false;
+  std::optional<Tick> first_valid_tick_;
   /// The entities within one step of the halo of a range, over the square root of its own. A single owner
   /// cannot measure it.
   double border_factor_;
