@@ -50,7 +50,8 @@ struct StepTally {
   /// produce a birth.
   uint64_t active_count = 0;
   uint64_t trapped_count = 0;
-  /// Sum over the stepped pedestrians of those that they see within 3 m; zero unless is_neighbor_count_due.
+  /// Sum over the pedestrians that are not dormant of those that they see within 3 m; zero unless
+  /// is_neighbor_count_due.
   uint64_t neighbor_count = 0;
   SparseCounts exit_counts;
   SparseCounts door_counts;

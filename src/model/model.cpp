@@ -78,6 +78,7 @@ void Model::step_entities(Tick tick, const CongestionTable& table, std::span<con
   output.tally = {};
   output.congestion_sums.clear();
   output.candidate_count = 0;
+  output.counts = {};
 
   const StepCall call = {*rules_, tick, table, owned, halo, workspace, output};
   for (const auto& subsystem : rules_->subsystems) subsystem->prepare_step(call);

@@ -17,10 +17,17 @@ struct StepWork {
   uint64_t spawn_point_count = 0;
   uint64_t ghost_count = 0;
   uint64_t candidate_count = 0;
+  /// Parts of the first two counts; see StepCounts.
+  uint64_t skipped_agent_count = 0;
+  uint64_t skipped_spawn_point_count = 0;
+  uint64_t thin_agent_count = 0;
 
-  /// Approximate nanoseconds of one core, fitted to measured step times (journal/placement.md).
+  /// Approximate nanoseconds of one core, fitted to measured step times (journal/placement.md,
+  /// journal/thin-crowds.md).
   constexpr uint64_t get_cost() const {
-    return 3000 + 140 * agent_count + 450 * spawn_point_count + 50 * ghost_count + 2 * candidate_count / 5;
+    return 3000 + 140 * (agent_count - skipped_agent_count) + 40 * skipped_agent_count +
+           100 * thin_agent_count + 450 * (spawn_point_count - skipped_spawn_point_count) +
+           15 * skipped_spawn_point_count + 50 * ghost_count + 2 * candidate_count / 5;
   }
 };
 

@@ -86,6 +86,15 @@ inline bool has_started(const Entity& agent, Tick tick) {
   return ((agent.flags & kTimerReusedFlag) != 0) | (tick >= agent.timer);
 }
 
+/// A pedestrian is dormant until this long before its pre-movement ends.
+inline constexpr Tick kWakingLeadTicks = 450;
+
+/// Whether `pedestrian` is dormant in the step from `tick`. Only events revise its route then, and it does
+/// not count its neighbours.
+inline bool is_dormant(const Entity& pedestrian, Tick tick) {
+  return !has_started(pedestrian, tick + kWakingLeadTicks);
+}
+
 /// The clock of the periodic work of `agent`. Its offset spreads that work over the even ticks. Blocks of IDs
 /// share one, since they are mostly close together and read the same routes.
 inline Tick get_own_tick(const Entity& agent, Tick tick) {

@@ -31,8 +31,12 @@ constexpr uint32_t kChecksPerReview = 8;
 /// reviews. Queues there hold thousands and last for minutes. The factor is a power of two.
 constexpr uint32_t kMinThinnedAgentCount = 500000;
 constexpr uint32_t kThinningFactor = 4;
+/// In a world with so many agents, lone walkers likewise take only some of the samples.
+constexpr uint32_t kMinLoneThinnedAgentCount = 25000;
 /// It joins a queue this long before its pre-movement ends.
 constexpr Tick kQueueLeadTicks = 300;
+static_assert(kWakingLeadTicks >= kQueueLeadTicks + (1 << kMaxIntervalExponent) + Router::kCrowdingInterval,
+              "a pedestrian counts its neighbours and is revised before it joins a queue");
 /// The tolls change as often as the searches of a whole cluster visit at most this many anchors per table, or
 /// kSolvedAnchorsPerAgent for each agent, and no single node more than kMaxAnchorsPerSolver: about 10 ms.
 constexpr uint64_t kMinAnchorsPerTable = 2 << 20;
@@ -77,14 +81,14 @@ uint32_t get_thinning_factor(const World& world, const Entity& agent) {
   return is_thinned ? kThinningFactor : 1;
 }
 
-/// False if `agent` is due neither for a revision nor for a check of its passage or zone.
+/// False if the pedestrian `agent` is due neither for a revision nor for a check of its passage or zone.
 bool may_be_due(const Mesh& mesh, const Entity& agent, Tick tick) {
   static_assert(kPassageCheckTicks == 1 << kStalledIntervalExponent);
   const RouteState state = get_route_state(agent);
+  if (state.is_initialized() && is_dormant(agent, tick)) return false;
   if ((get_own_tick(agent, tick) % kPassageCheckTicks & ((1U << state.interval_exponent) - 1)) == 0)
     return true;
-  return state.has_zone != state.is_in_zone && agent.get_kind() == EntityKind::kPedestrian &&
-         mesh.cells[agent.location].area_set != 0;
+  return state.has_zone != state.is_in_zone && mesh.cells[agent.location].area_set != 0;
 }
 
 /// Whether `agent`, which has a pending zone, has just entered it or has run out of time.
@@ -203,9 +207,9 @@ void Router::steer_agents(Tick tick, const QueueTable& table, std::span<Entity> 
       is_event_tick ? caches.select_view(*cache_, schedule_.get_state(tick), table, tick) : previous_view;
   const Mesh& mesh = world_->get_mesh();
   for (Entity& agent : entities) {
+    if (agent.get_kind() != EntityKind::kPedestrian) continue;
     if (!may_be_due(mesh, agent, tick) && !(is_event_tick || is_expiry_tick)) [[likely]]
       continue;
-    if (agent.get_kind() != EntityKind::kPedestrian) continue;
     const RouteState state = get_route_state(agent);
     const Tick own_tick = get_own_tick(agent, tick);
     const bool is_checked = own_tick % kPassageCheckTicks == 0 && is_heading_for_passage(agent, tick);
@@ -216,9 +220,12 @@ void Router::steer_agents(Tick tick, const QueueTable& table, std::span<Entity> 
     const bool is_review_due = is_checked && !has_crossed &&
                                ((own_tick / kPassageCheckTicks + agent.id) &
                                 (kChecksPerReview * get_thinning_factor(*world_, agent) - 1)) == 0;
+    // The tick of an event or an expiry must change nothing for a dormant pedestrian that it does not
+    // concern.
+    const bool is_awake = !is_dormant(agent, tick);
     bool is_due = has_crossed || !state.is_initialized() ||
-                  is_revision_due(agent, std::countr_zero(own_tick)) ||
-                  (state.has_zone != 0 && (is_expiry_tick || state.is_in_zone == 0) &&
+                  (is_awake && is_revision_due(agent, std::countr_zero(own_tick))) ||
+                  (state.has_zone != 0 && (is_expiry_tick || (is_awake && state.is_in_zone == 0)) &&
                    is_zone_status_changed(*world_, tick, agent));
     if (!is_due && !is_event_tick && !is_review_due) continue;
     RouteDecision decision(view, seed_, tick, agent);
@@ -241,8 +248,11 @@ void Router::steer_agents(Tick tick, const QueueTable& table, std::span<Entity> 
 void Router::sample_queues(Tick tick, std::span<const Entity> entities, RouteWorkspace& workspace,
                            KeyedSums& sums) const {
   RouteView& view = workspace.get_caches().select_view(*cache_, schedule_.get_state(tick), kEmptyTable, tick);
+  const bool thins_lone_walkers = world_->get_population().agent_count >= kMinLoneThinnedAgentCount;
   for (Entity agent : entities) {
-    const uint32_t weight = get_thinning_factor(*world_, agent);
+    const uint32_t weight = thins_lone_walkers && get_route_state(agent).crowding == 0
+                                ? kThinningFactor
+                                : get_thinning_factor(*world_, agent);
     if (((agent.id + tick / kCongestionIntervalTicks) & (weight - 1)) == 0 &&
         is_heading_for_passage(agent, tick))
       RouteDecision(view, seed_, tick, agent).sample_queue(weight, sums);

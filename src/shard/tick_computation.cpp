@@ -167,8 +167,10 @@ void TickComputation::step_halo_batch(size_t halo_batch_index) {
   context_.model.step_entities(tick_ - 1, *table_, stepped, read, scratch.workspace, output);
   const size_t agent_count = std::ranges::count_if(stepped, &Entity::is_agent);
   halo_loads_[halo_batch_index] = {
-      .halo_cost =
-          StepWork{agent_count, stepped.size() - agent_count, read.size(), output.candidate_count}.get_cost(),
+      .halo_cost = StepWork{agent_count, stepped.size() - agent_count, read.size(), output.candidate_count,
+                            output.counts.skipped_agent_count, output.counts.skipped_spawn_point_count,
+                            output.counts.thin_agent_count}
+                       .get_cost(),
       .halo_pedestrian_count = stepped.size() - traffic_count,
       .halo_traffic_count = traffic_count};
   remove_entities(output.next, output.removed_indices);
@@ -179,14 +181,27 @@ void TickComputation::step_halo_batch(size_t halo_batch_index) {
 
 void TickComputation::record_costs(const RegionBatch& batch, size_t ghost_count, const StepOutput& output,
                                    SourceBatchResult& result) {
+  uint64_t batch_agent_count = 0;
+  for (uint32_t source = batch.begin; source < batch.end; ++source)
+    batch_agent_count += plan_->sources->states[source]->summary.agent_count;
+  const uint64_t batch_spawn_point_count = output.next.size() - batch_agent_count;
   for (uint32_t source = batch.begin; source < batch.end; ++source) {
     RegionState& state = *plan_->sources->states[source];
     const size_t count = state.entities.size();
-    const auto get_part = [&](uint64_t total) { return count == 0 ? 0 : total * count / output.next.size(); };
-    state.ghost_count = get_part(ghost_count);
     const uint64_t agent_count = state.summary.agent_count;
+    const auto get_part = [](uint64_t total, uint64_t own_count, uint64_t batch_count) {
+      return own_count == 0 ? 0 : total * own_count / batch_count;
+    };
+    state.ghost_count = get_part(ghost_count, count, output.next.size());
+    const StepCounts& counts = output.counts;
     state.cost =
-        StepWork{agent_count, count - agent_count, state.ghost_count, get_part(output.candidate_count)}
+        StepWork{agent_count,
+                 count - agent_count,
+                 state.ghost_count,
+                 get_part(output.candidate_count, count, output.next.size()),
+                 get_part(counts.skipped_agent_count, agent_count, batch_agent_count),
+                 get_part(counts.skipped_spawn_point_count, count - agent_count, batch_spawn_point_count),
+                 get_part(counts.thin_agent_count, agent_count, batch_agent_count)}
             .get_cost();
     result.cost += state.cost;
   }

@@ -157,7 +157,8 @@ void BirthSubsystem::prepare_step(const StepCall& call) const {
 
 void BirthSubsystem::step_entities(const StepCall& step_call) const {
   const PedestrianCall call(step_call);
-  call.output.tally.active_count += call.buffers.context.grid.get_waiting_spawn_point_count();
+  call.output.counts.skipped_spawn_point_count = call.buffers.context.grid.get_waiting_spawn_point_count();
+  call.output.tally.active_count += call.output.counts.skipped_spawn_point_count;
   for (const EntityClass entity_class : {EntityClass::kPedestrianSpawnPoint, EntityClass::kOrigin})
     call.visit_owned(entity_class, [&](uint32_t index) { step_due_spawn_point(call, index); });
 }

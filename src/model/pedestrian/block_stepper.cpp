@@ -182,6 +182,7 @@ void BlockStepper::move_agents(bool is_level) {
   const Block& block = block_;
   if (is_neighbor_count_due(call_.tick)) {
     for (size_t simd_lane = 0; simd_lane < block.agent_count; ++simd_lane) {
+      if (is_dormant(*block.agents[simd_lane], call_.tick)) continue;
       Router::record_crowding(*block.agents[simd_lane], block.neighbor_counts[simd_lane]);
       call_.output.tally.neighbor_count += block.neighbor_counts[simd_lane];
     }

@@ -35,6 +35,7 @@ class BlockBuilder {
     block_.rules = {};
     for (list_thin_movers(call_); fill_mixed_lanes(call_);) {
       block_.agent_count = lanes.count;
+      call_.output.counts.thin_agent_count += lanes.count;
       transfer_.load_agents(context_, call_.output.next.data(), std::span(lanes.slots).first(lanes.count),
                             block_);
       stepper_.step_mixed_block();
@@ -188,7 +189,11 @@ void step_pedestrians(const PedestrianCall& call) {
   wake_idle_pedestrians(call);
   BlockBuilder builder(call);
   if (call.buffers.uses_shortcuts) builder.step_mixed_blocks();
-  builder.step_ordinary_blocks(select_movers(call));
+  const std::span<const uint32_t> slots = select_movers(call);
+  builder.step_ordinary_blocks(slots);
+  StepCounts& counts = call.output.counts;
+  counts.skipped_agent_count =
+      context.grid.get_owned_pedestrian_count() - counts.thin_agent_count - slots.size();
   call.output.candidate_count += context.candidate_count;
 }
 

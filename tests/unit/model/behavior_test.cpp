@@ -85,7 +85,7 @@ TEST(Range, NeighborCountsUpTo3Metres) {
   const auto step_once = [](double neighbor_x) {
     ScenarioSketch sketch = make_hall();
     sketch.add_individuals("walker", "floor", {{5, 5}}, "profile: steady");
-    sketch.add_individuals("bystander", "floor", {{neighbor_x, 5.2}}, "start_delay: 100");
+    sketch.add_individuals("bystander", "floor", {{neighbor_x, 5.2}}, "start_delay: 40");
     CrowdSimulation simulation(sketch.format_scenario(60));
     simulation.advance_tick();
     return std::pair(*simulation.find_entity(0), simulation.get_output().tally.neighbor_count);

@@ -82,5 +82,33 @@ TEST(Rest, PedestrianIsSteppedInTheTickInWhichItBecomesTrapped) {
   EXPECT_GT(output.candidate_count, 0);
 }
 
+TEST(Rest, DormantPedestriansCountNoNeighborsUntilShortlyBeforeTheirStart) {
+  ScenarioSketch sketch = make_two_floors();
+  sketch.add_area("groups", "sleepers", "lower", kBox(0, 0, 4, 4), "count: 40, start_delay: 100");
+  CrowdSimulation simulation(sketch.format_scenario(200));
+  while (simulation.get_tick() + kWakingLeadTicks < 1000) {
+    simulation.advance_tick();
+    ASSERT_EQ(simulation.get_output().counts.skipped_agent_count, 40) << "tick " << simulation.get_tick();
+  }
+  EXPECT_EQ(simulation.get_total().neighbor_count, 0);
+  simulation.advance_to_tick(700);
+  EXPECT_EQ(get_route_state(*simulation.find_entity(0)).crowding, RouteState::kMaxCrowding);
+}
+
+TEST(Rest, DormantPedestrianFollowsEventsAndStartsOnItsRoute) {
+  ScenarioSketch sketch = make_two_floors();
+  sketch.add_area("exits", "west", "lower", kBox(0, 0, 1, 8));
+  sketch.add_individuals("sleeper", "lower", {{3, 4}}, "start_delay: 100");
+  for (const char* event : {"time: 5, close: west", "time: 10, close: out", "time: 20, open: out"})
+    sketch.add_item("events", event);
+  CrowdSimulation simulation(sketch.format_scenario(200));
+  simulation.advance_to_tick(150);
+  EXPECT_EQ(simulation.get_output().tally.trapped_count, 1);
+  simulation.advance_to_tick(1001);
+  EXPECT_GT(simulation.find_entity(0)->vx, 0);
+  simulation.advance_to_end();
+  EXPECT_EQ(simulation.get_total().removal_count, 1);
+}
+
 }  // namespace
 }  // namespace throng

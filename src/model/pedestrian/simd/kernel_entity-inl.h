@@ -22,12 +22,16 @@ HWY_INLINE I32 compute_heading_ranks(const StatusLanes& status, Tick tick) {
   return hn::ShiftLeft<6>(hn::And(hn::And(status.bytes, set_i32(0xFF)) + rotation, set_i32(128)));
 }
 
-/// is_under_way for all lanes.
-HWY_INLINE Mask32 test_under_way(const StatusLanes& status, Tick tick) {
+/// has_started for all lanes.
+HWY_INLINE Mask32 test_started(const StatusLanes& status, Tick tick) {
   constexpr hn::RebindToUnsigned<decltype(kI32)> kU32;
   const I32 min_tick = hn::BitCast(kI32, hn::Min(hn::BitCast(kU32, status.timer), hn::Set(kU32, tick)));
-  return hn::And(hn::TestBit(status.progress, set_i32(kWalkingBit)),
-                 hn::Or(status.test_flags(kDoorStateFlag), min_tick == status.timer));
+  return hn::Or(status.test_flags(kDoorStateFlag), min_tick == status.timer);
+}
+
+/// is_under_way for all lanes.
+HWY_INLINE Mask32 test_under_way(const StatusLanes& status, Tick tick) {
+  return hn::And(hn::TestBit(status.progress, set_i32(kWalkingBit)), test_started(status, tick));
 }
 
 /// 32 uniform bits for each ID. `key` is a result of draw_random_bits, which selects the stream.

@@ -166,7 +166,6 @@ void wake_idle_pedestrians(const PedestrianCall& call) {
   if (const size_t capacity = grid.get_slot_count() + kMaxLaneCount;
       call.buffers.listed_slots.size() < capacity)
     call.buffers.listed_slots.resize(capacity);
-  if (is_neighbor_count_due(call.tick)) return;
   if (!grid.get_wide_sources().empty()) HWY_DYNAMIC_DISPATCH(wake_near_traffic)(call);
   for (const SpawnClearance& clearance : call.buffers.clearances) {
     int32_t& activity = grid.get_activities()[clearance.slot];
@@ -176,7 +175,7 @@ void wake_idle_pedestrians(const PedestrianCall& call) {
 }
 
 Activity get_max_skipped_activity(const PedestrianCall& call) {
-  return call.buffers.uses_shortcuts && !is_neighbor_count_due(call.tick) ? kIdleActivity : kGhostActivity;
+  return call.buffers.uses_shortcuts ? kIdleActivity : kGhostActivity;
 }
 
 std::span<const uint32_t> select_movers(const PedestrianCall& call) {

@@ -7,7 +7,7 @@
 #include "model/pedestrian/simd/neighbor_grid.h"
 
 // The kernel skips the pedestrians at rest, whose step provably changes nothing: they are idle, and nobody
-// makes them give way. Nobody is at rest in a step that counts neighbours.
+// makes them give way. Only the dormant are at rest in a step that counts neighbours.
 
 namespace throng {
 

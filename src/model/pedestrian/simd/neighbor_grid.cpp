@@ -200,8 +200,10 @@ class EntityReader {
   /// Shifted by kActivityShift. One that was under way before it was steered can still get a grant.
   HWY_INLINE static I32 compute_activities(const StatusLanes& status, const StatusLanes& steered,
                                            I32 last_step, I32 classes, Tick tick) {
-    const Mask32 is_busy = hn::Or(hn::Or(test_under_way(status, tick), test_under_way(steered, tick)),
-                                  steered.test_bits(0xFF, kDoorStateFlag | kRetreatingFlag | kPassingFlag));
+    Mask32 is_busy = hn::Or(hn::Or(test_under_way(status, tick), test_under_way(steered, tick)),
+                            steered.test_bits(0xFF, kDoorStateFlag | kRetreatingFlag | kPassingFlag));
+    if (is_neighbor_count_due(tick))
+      is_busy = hn::Or(is_busy, test_started(steered, tick + kWakingLeadTicks));
     const Mask32 is_idle =
         hn::AndNot(is_busy, hn::And(last_step == hn::Zero(kI32), hn::TestBit(classes, set_i32(1))));
     const I32 idle_activities =
