@@ -42,7 +42,7 @@ bool CostField::ensure_solution(bool is_whole) const {
     is_whole_.store(true, std::memory_order_release);
     return true;
   }
-  PatchList patches = context_.patch_index.list_patches(area_.box);
+  const PatchList patches = context_.patch_index.list_patches(area_.box);
   EntryCosts costs;
   if (base_ == nullptr) {
     costs = solve_entry_costs(context_.world, query_);
@@ -58,25 +58,32 @@ bool CostField::ensure_solution(bool is_whole) const {
     }
     costs = solve_goal_costs(context_.world, query_, goals);
   }
-  add_slice(extract_cost_slice(RouteField(query_, costs), std::move(patches)));
+  add_slice(extract_cost_slice(RouteField(query_, costs), patches, patches));
   return is_area_solved_ = true;
 }
 
-Bytes CostField::encode_slice(std::span<const uint32_t> patches, bool is_unbounded) const {
-  PatchList selected;
-  std::ranges::copy_if(patches, std::back_inserter(selected), [&](uint32_t patch) {
-    return is_unbounded || area_.box.intersects(query_.graph.patches[patch].bounds);
-  });
+Bytes CostField::encode_slice(const PatchList& patches, const PatchList& covered_patches,
+                              bool is_unbounded) const {
+  const auto select_patches = [&](PatchList list) {
+    if (!is_unbounded)
+      std::erase_if(list, [&](uint32_t patch) {
+        return !area_.box.intersects(context_.patch_index.get_bounds(patch));
+      });
+    return list;
+  };
+  PatchList selected = select_patches(patches);
   if (is_unbounded) area_.is_unbounded = true;
   if (!selected.empty()) solve_area();
-  if (!is_whole_)
-    return encode_cost_slice(extract_cost_slice(routes_, std::move(selected)), query_.graph,
-                             get_base_routes());
-  const std::vector<uint32_t>& next_anchors = *next_anchors_.ensure_value(
-      [&] { return std::make_unique<std::vector<uint32_t>>(list_next_anchors(query_, entry_costs_)); });
-  return encode_cost_slice(
-      extract_cost_slice(RouteField(query_, entry_costs_), std::move(selected), next_anchors), query_.graph,
-      get_base_routes());
+  const bool is_whole = is_whole_;
+  std::span<const uint32_t> next_anchors;
+  if (is_whole) {
+    next_anchors = *next_anchors_.ensure_value(
+        [&] { return std::make_unique<std::vector<uint32_t>>(list_next_anchors(query_, entry_costs_)); });
+  }
+  const CostSlice slice =
+      extract_cost_slice(is_whole ? RouteField(query_, entry_costs_) : routes_, std::move(selected),
+                         select_patches(covered_patches), next_anchors);
+  return encode_cost_slice(slice, query_.graph, get_base_routes());
 }
 
 void CostField::add_encoded_slice(ByteSpan bytes) const {

@@ -74,8 +74,8 @@ class CostField {
   void solve_area() const;
 
   /// The slice of those of `patches` that are in its area, or with `is_unbounded` of all, after any search
-  /// that this needs.
-  Bytes encode_slice(std::span<const uint32_t> patches, bool is_unbounded) const;
+  /// that this needs. The reader has or gets such slices of all `covered_patches`, which include `patches`.
+  Bytes encode_slice(const PatchList& patches, const PatchList& covered_patches, bool is_unbounded) const;
 
   /// Adds the result of encode_slice of an equal field. Throws CorruptDataError.
   void add_encoded_slice(ByteSpan bytes) const;

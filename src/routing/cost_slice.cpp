@@ -46,6 +46,14 @@ class AnchorSet {
   }
   void add_anchor(uint32_t anchor) { words_[anchor / kWordBits] |= uint64_t{1} << (anchor % kWordBits); }
 
+  void add_range(size_t first_anchor, size_t count) {
+    for (const size_t end = first_anchor + count; first_anchor < end;) {
+      const size_t bit_count = std::min(end - first_anchor, kWordBits - first_anchor % kWordBits);
+      words_[first_anchor / kWordBits] |= UINT64_MAX >> (kWordBits - bit_count) << (first_anchor % kWordBits);
+      first_anchor += bit_count;
+    }
+  }
+
   /// In ascending order.
   void visit_anchors(auto&& visit) const {
     for (size_t index = 0; index < words_.size(); ++index) {
@@ -63,15 +71,13 @@ class AnchorSet {
 }  // namespace
 
 CostSlice extract_cost_slice(const RouteField& field, PatchList patches,
+                             std::span<const uint32_t> covered_patches,
                              std::span<const uint32_t> next_anchors) {
   const RouteGraph& graph = field.get_graph();
   CostSlice slice = {std::move(patches)};
   AnchorSet inner_anchors(graph.anchors.size());
-  for (const uint32_t index : slice.patches) {
-    const Patch& patch = graph.patches[index];
-    for (uint32_t offset = 0; offset < patch.anchor_count; ++offset)
-      inner_anchors.add_anchor(patch.first_anchor + offset);
-  }
+  for (const uint32_t patch : covered_patches)
+    inner_anchors.add_range(graph.patches[patch].first_anchor, graph.patches[patch].anchor_count);
   const auto leads_outside = [&](uint32_t anchor) {
     return !inner_anchors.contains(graph.anchors[anchor].twin);
   };
@@ -95,7 +101,7 @@ CostSlice extract_cost_slice(const RouteField& field, PatchList patches,
     for (uint32_t anchor : std::exchange(starts, {})) {
       while (!linked_anchors.contains(anchor)) {
         linked_anchors.add_anchor(anchor);
-        // A route that returns to the patches leaves them again at one of the first starts.
+        // A route that returns to the covered patches leaves them at the start of some link.
         if (!leads_outside(anchor)) break;
         anchor = find_next_anchor(anchor);
         if (anchor == kNoIndex || linked_anchors.contains(anchor)) break;

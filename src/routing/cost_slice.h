@@ -31,8 +31,11 @@ struct CostSlice {
   std::vector<RouteLink> links;
 };
 
-/// `next_anchors` is empty, or the result of list_next_anchors, which makes it several times faster.
+/// Its reader has or gets slices of all `covered_patches`, which include `patches`, so routes into those need
+/// no links. `next_anchors` is empty, or the result of list_next_anchors, which makes it several times
+/// faster.
 CostSlice extract_cost_slice(const RouteField& field, PatchList patches,
+                             std::span<const uint32_t> covered_patches,
                              std::span<const uint32_t> next_anchors = {});
 
 /// `base` is the field without tolls, or null; costs are encoded as their difference from it.

@@ -87,9 +87,11 @@ struct RoutingProcess {
     return steer_middle_district();
   }
 
-  void add_slices(const RoutingProcess& solver, const PatchList& patches) const {
+  void add_slices(const RoutingProcess& solver, const PatchList& patches,
+                  const PatchList& covered_patches) const {
     for (size_t index = 0; index < fields.size(); ++index)
-      fields[index].costs->add_encoded_slice(solver.fields.at(index).costs->encode_slice(patches, false));
+      fields[index].costs->add_encoded_slice(
+          solver.fields.at(index).costs->encode_slice(patches, covered_patches, false));
   }
 
   uint64_t get_search_count() const { return router.get_field_context().search_count; }
@@ -105,7 +107,11 @@ TEST(CostSliceTest, SlicesGiveTheChoicesOfWholeSearchesWithoutAnySearch) {
     SCOPED_TRACE(testing::PrintToString(closures));
     const RoutingProcess solver(closures);
     const RoutingProcess requester(closures);
-    requester.add_slices(solver, list_middle_patches(requester.router));
+    // In two parts, as for a node whose regions have grown.
+    const PatchList patches = list_middle_patches(requester.router);
+    const auto middle = patches.begin() + std::ssize(patches) / 2;
+    requester.add_slices(solver, {patches.begin(), middle}, {patches.begin(), middle});
+    requester.add_slices(solver, {middle, patches.end()}, patches);
     const std::vector<Entity> expected = RoutingProcess(closures).steer_without_slices();
     EXPECT_GT(std::ranges::count_if(expected,
                                     [](const Entity& agent) { return get_route_state(agent).is_diverted; }),
@@ -122,7 +128,7 @@ TEST(CostSliceTest, MissingSlicesCostOnlySearches) {
   const RoutingProcess requester;
   PatchList patches = list_middle_patches(requester.router);
   std::erase_if(patches, [](uint32_t patch) { return patch % 2 == 0; });
-  requester.add_slices(RoutingProcess(), patches);
+  requester.add_slices(RoutingProcess(), patches, patches);
   EXPECT_TRUE(requester.steer_middle_district() == expected);
   EXPECT_GT(requester.get_search_count(), 0);
 }
@@ -177,7 +183,8 @@ TEST(CostSliceTest, RefusesOrBoundsDamagedBytes) {
   const RoutingProcess solver;
   const CostField& field = *solver.fields.front().costs;
   const RouteGraph& graph = field.get_routes().get_graph();
-  const Bytes bytes = field.encode_slice(list_middle_patches(solver.router), true);
+  const PatchList patches = list_middle_patches(solver.router);
+  const Bytes bytes = field.encode_slice(patches, patches, true);
   size_t refusal_count = 0;
   for (uint64_t seed = 0; seed < 300; ++seed) {
     Bytes damaged = bytes;

@@ -21,9 +21,11 @@ void SlicePlanner::add_map(Tick first_tick, const RegionMap& map) {
   }
   const PatchList read_patches = patch_index_.list_read_patches(boxes, 0);
   if (!shares_.empty() && 2 * read_patches.size() >= shares_.back().read_count &&
-      std::ranges::includes(shares_.back().patches, read_patches))
+      std::ranges::includes(*shares_.back().patches, read_patches))
     return;
-  shares_.push_back({first_tick, patch_index_.list_read_patches(boxes, kShareMarginMm), read_patches.size()});
+  shares_.push_back({first_tick,
+                     std::make_shared<const PatchList>(patch_index_.list_read_patches(boxes, kShareMarginMm)),
+                     read_patches.size()});
 }
 
 void SlicePlanner::drop_earlier_shares(Tick tick) {
@@ -43,7 +45,7 @@ std::vector<SliceItem> SlicePlanner::take_missing_items(const SlicedTablePointer
     Share& share = shares_[index];
     const bool is_overlapping = share.first_tick < get_table_end_tick(first_tick) &&
                                 (index + 1 == shares_.size() || shares_[index + 1].first_tick > first_tick);
-    if (is_overlapping && !share.patches.empty() && share.planned_tables.insert(table).second)
+    if (is_overlapping && !share.patches->empty() && share.planned_tables.insert(table).second)
       add_share_items(share, *table, items);
   }
   return items;
@@ -64,8 +66,8 @@ void SlicePlanner::add_share_items(Share& share, const SlicedTable& table, std::
       return is_unbounded || area.box.intersects(patch_index_.get_bounds(patch));
     };
     if (std::ranges::any_of(*extension.missing_patches, is_in_area))
-      items.push_back(
-          {index, extension.missing_patches, is_unbounded, std::max(field.first_tick, share.first_tick)});
+      items.push_back({index, extension.missing_patches, share.patches, is_unbounded,
+                       std::max(field.first_tick, share.first_tick)});
   }
 }
 
@@ -77,12 +79,14 @@ const SlicePlanner::Extension& SlicePlanner::ensure_extension(Share& share,
   const std::span<const uint32_t> present =
       patches != nullptr ? std::span(*patches) : std::span<const uint32_t>();
   PatchList missing;
-  std::ranges::set_difference(share.patches, present, std::back_inserter(missing));
+  std::ranges::set_difference(*share.patches, present, std::back_inserter(missing));
   for (const uint32_t patch : missing) extension.missing_bounds.add_box(patch_index_.get_bounds(patch));
   PatchList merged;
   std::ranges::merge(present, missing, std::back_inserter(merged));
   extension.merged_patches = missing.empty() ? patches : std::make_shared<const PatchList>(std::move(merged));
-  extension.missing_patches = std::make_shared<const PatchList>(std::move(missing));
+  extension.missing_patches = missing.size() == share.patches->size()
+                                  ? share.patches
+                                  : std::make_shared<const PatchList>(std::move(missing));
   return extension;
 }
 

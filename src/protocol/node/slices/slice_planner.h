@@ -16,6 +16,8 @@ struct SliceItem {
   /// An index into SlicedTable::fields.
   uint32_t field = 0;
   PatchListPointer patches;
+  /// Those and the other patches around the node, which earlier items have.
+  PatchListPointer covered_patches;
   /// FieldArea::is_unbounded.
   bool is_unbounded = false;
   /// The step from this tick is the first that reads it.
@@ -56,7 +58,7 @@ class SlicePlanner {
   /// The patches that the node requests from a tick on. Their margin lets several maps have one share.
   struct Share {
     Tick first_tick = 0;
-    PatchList patches;
+    PatchListPointer patches;
     /// The number of patches that its first map needs.
     size_t read_count = 0;
     /// By the patches that a field has, which may be null.

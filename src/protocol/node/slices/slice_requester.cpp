@@ -22,16 +22,20 @@ constexpr Duration kWaitCheckInterval = 100ms;
 wire::SliceItems describe_slice_items(std::span<const SliceItem> items) {
   wire::SliceItems message;
   std::map<const PatchList*, uint32_t> list_indices;
-  for (const SliceItem& item : items) {
-    const auto [entry, is_new] = list_indices.try_emplace(item.patches.get(), list_indices.size());
+  const auto add_list = [&](const PatchListPointer& patches) {
+    const auto [entry, is_new] = list_indices.try_emplace(patches.get(), list_indices.size());
     if (is_new) {
       Bytes bytes;
-      append_patch_list(bytes, *item.patches);
+      append_patch_list(bytes, *patches);
       message.add_patch_lists(bytes.data(), bytes.size());
     }
+    return entry->second;
+  };
+  for (const SliceItem& item : items) {
     wire::SliceItems::Item& described = *message.add_items();
     described.set_field(item.field);
-    described.set_patch_list(entry->second);
+    described.set_patch_list(add_list(item.patches));
+    described.set_covered_patch_list(add_list(item.covered_patches));
     described.set_is_unbounded(item.is_unbounded);
   }
   return message;

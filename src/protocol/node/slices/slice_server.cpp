@@ -15,16 +15,18 @@ Bytes encode_requested_slices(const SlicedTable& table, const wire::SliceItems& 
   }
   wire::Slices slices;
   for (const wire::SliceItems::Item& item : items.items()) {
-    if (item.field() >= table.fields.size() || item.patch_list() >= patch_lists.size()) {
+    const uint32_t max_list = std::max(item.patch_list(), item.covered_patch_list());
+    if (item.field() >= table.fields.size() || max_list >= patch_lists.size()) {
       throw CorruptDataError("a slice request names field {} of {} and patch list {} of {}", item.field(),
-                             table.fields.size(), item.patch_list(), patch_lists.size());
+                             table.fields.size(), max_list, patch_lists.size());
     }
     slices.add_slices();
   }
   pool.run_loop(items.items_size(), [&](size_t index, size_t) {
     const wire::SliceItems::Item& item = items.items(static_cast<int>(index));
-    *slices.mutable_slices(static_cast<int>(index)) = view_as_text(
-        table.fields[item.field()].costs->encode_slice(patch_lists[item.patch_list()], item.is_unbounded()));
+    *slices.mutable_slices(static_cast<int>(index)) =
+        view_as_text(table.fields[item.field()].costs->encode_slice(
+            patch_lists[item.patch_list()], patch_lists[item.covered_patch_list()], item.is_unbounded()));
   });
   return serialize_message(slices);
 }
