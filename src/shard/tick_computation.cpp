@@ -239,8 +239,11 @@ void TickComputation::route_source(size_t source, const SourceEntities& stepped)
     state = {};
     return;
   }
+  // Frequent retained ticks, which are snapshots, bound the chains by themselves.
+  const Tick retention_ticks = context_.retention_interval_ticks;
+  const bool has_periodic_snapshots = retention_ticks == 0 || retention_ticks > kSnapshotIntervalTicks;
   if (state.has_chain && plan_->targets->regions[successor].replica == region.replica &&
-      !is_snapshot_due(region.key, tick_) && !is_retained()) {
+      !(has_periodic_snapshots && is_snapshot_due(region.key, tick_)) && !is_retained()) {
     state.begin_delta(stepped.entities, scratch.departed_indices);
   }
   state.keep_entities(stepped.entities, scratch.departed_indices);
