@@ -11,7 +11,7 @@
 
 namespace throng {
 
-/// Emulates a network's latency on one machine, for measurements (docs/partitioning.md#measurements). It
+/// Emulates a network's latency on one machine, for measurements (docs/partitioning.md#rates). It
 /// holds each outgoing message for 0.5 to 1.5 times a mean delay, and keeps the order of each stream.
 class MessageDelay {
  public:
