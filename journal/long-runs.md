@@ -52,3 +52,19 @@ leader names those and their holders; the node fetches them, and returns a count
 | A run with itself, which locates nothing | 0.35 to 0.46 s | 0.05 s | 0.03 s | 0.38 to 0.46 s |
 
 The nodes do twice the work, because they sort, but all at once. This was not measured on 400 machines.
+
+## The first report of a whole evacuation
+
+**Problem.** The first `compare` of Monaco with a fork took 34 s. Each density sample walked all cells that had ever been occupied, on one
+thread, and clipped the connectors of its cells again. On a cluster, the leader decoded and sorted every sample, and sent 16 bytes per cell.
+
+| Change | Effect |
+| --- | --- |
+| Rows of 64-column blocks with a bit mask, reduced in parallel for a batch of samples; a radix sort; cached connector groups | `report` of the metro of 100,000 without a cache: 8.6 to 4.7 CPU s, and 9.2 to 3.6 s at a load of 100, with equal output |
+| A directory reads a sample's records with one call per owner, not one per 8 regions | Each call parsed the whole directory of the frame: a tenth of the remaining profile, and quadratic in the regions |
+| The leader passes density records on undecoded, and omits the congestion tables from summaries | Not measured by itself |
+| `fork` fills the cache when it ends, as `run` does | Moves the reduction out of the first `compare` |
+| A fork of a URL resolves its events in the catalog | It no longer downloads the world: 1.19 GB for the metro of 30 M |
+
+A fork does not reuse its parent's reduction. The sums could be subtracted, but the peaks cannot, so the parent would have to keep the whole
+summary at several ticks: 0.5 GB each at 30 M. It would also do nothing for the usual variant, which differs from tick 0.
