@@ -66,5 +66,17 @@ thread, and clipped the connectors of its cells again. On a cluster, the leader 
 | `fork` fills the cache when it ends, as `run` does | Moves the reduction out of the first `compare` |
 | A fork of a URL resolves its events in the catalog | It no longer downloads the world: 1.19 GB for the metro of 30 M |
 
+On the metro of 4,000 with 181,250 ticks, at a load of 100:
+
+| Command | CPU s | Wall s |
+| --- | --- | --- |
+| `fork` of a thinned tick 1,533 ticks before the end, with its cache | 6.2 | 23 |
+| First `compare` with that fork | 1.0 | 3.2 |
+| `stats`; `report` | 1.0; 0.06 | 2.2; 0.7 |
+| The viewer's first state; a thinned tick; the next one | | 1.3; 0.09; 0.01 |
+
+`fork` remains the slowest. It reached its first new tick after 11 s, of which the nodes indexed the linked segments for 5 and the leader copied the
+history for 5. Its profile is flat.
+
 A fork does not reuse its parent's reduction. The sums could be subtracted, but the peaks cannot, so the parent would have to keep the whole
 summary at several ticks: 0.5 GB each at 30 M. It would also do nothing for the usual variant, which differs from tick 0.

@@ -16,6 +16,10 @@ A whole evacuation of millions needs retention, and retention refused 98 to 99.5
 The leader's limits are those of its memory (2 million entities, as for a refill) and of about 20 s. Such reads have their own queue, or 32 of them
 would occupy every turn of the small reads.
 
+Tick 199 of the metro of 5 M is 99 steps of 490,000 entities. At a load of 100, the leader answered in 7.9 s, and again in 0.08 s. Its peak memory was
+426 MB, against 220 MB of a standby, and small reads meanwhile took 8 ms in the median and at most 27. Confined to one core it refused, and
+`throng read` took 9.5 s and 445 MB, with the same output.
+
 The cost is that of the whole world, however small the box. At the peak of the metro of 30 M that is 15 million agents for up to 199 ticks: an estimated
 1,000 CPU s, so half a minute on 32 cores. Seconds at that size need all nodes. A fork with no event that ends at the tick would do it, once a
 fork no longer copies its parent's history.

@@ -173,3 +173,10 @@ def test_an_interrupted_study_deletes_its_runs(rooms, tmp_path, client):
             process.send_signal(signal.SIGINT)
         assert not any(map(is_running, children))
         assert wait_until(lambda: (status := cluster.get_status()).get("is_leader") and status)["runs"] == []
+
+
+def test_a_thinned_tick_is_recomputed(rooms, baseline, tmp_path):
+    run_throng("run", rooms, "--retain-ticks", 20, "--threads", 1, "--output", tmp_path / "run")
+    with throng.Run(tmp_path / "run") as thinned, throng.Run(baseline) as whole:
+        assert len(whole.read_frame(73)) > 0
+        assert thinned.read_frame(73).equals(whole.read_frame(73))
