@@ -17,3 +17,8 @@ the eviction: the first failed write was of history, and the node then got no st
 One batch appends to several logs: state, retained, history and refills, of several runs. A failure discarded the unsynced frames of only the log that failed. The others stayed indexed,
 so an audit counted them as copies, and nothing synced them unless the run was written again. A simulator seed ended with a retained tick on one host after a power loss.
 A failed batch now discards the unsynced frames of all its stores. Syncing them instead would also work, but needs error handling at two levels, and keeps writing to a failing disk.
+
+## Frames between their append and their fsync
+
+An inventory that ran during a slow fsync listed its frames, so an audit could count a copy that a power loss then took away. A log now indexes frames only when their sync has succeeded.
+Nothing read them earlier, because every reader learns of a frame from an acknowledgement. A failed write no longer has anything to remove from the index.

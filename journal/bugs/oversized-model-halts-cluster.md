@@ -8,7 +8,6 @@
   answered, and fewer than two hosts have the model, the generation fails as for an error of a step.
 - **Rejected:** Failing the generation at the first such answer, or for a run that has started. Three small nodes, or a passing lack of memory,
   would end a healthy run.
-- **Cost:** Up to three nodes are quarantined. A new run can fail although nodes that other runs use have enough memory.
-- **Open:** A run that has started, and whose model then fits on no node, keeps quarantining nodes until it is cancelled
-  (`KnownIssueTest.AStartedRunWhoseModelNoLongerFitsLeavesTwoHostsInService`). A fix needs a quarantine that applies to one run.
+- **Second fix:** A started run whose model then fitted on no node kept quarantining nodes. Errors of a run now exclude the node from that run only
+  ([run-exclusions.md](../run-exclusions.md)).
 - **Test:** `ModelErrorTest`.

@@ -68,6 +68,8 @@ class Environment {
   virtual int64_t get_unix_time_us() = 0;
   virtual uint64_t generate_random() = 0;
   virtual double get_process_cpu_seconds() = 0;
+  /// The resident memory of this process, without files and shared memory.
+  virtual uint64_t get_process_memory_bytes() = 0;
   virtual void start_timer(Duration delay, std::function<void()> callback) = 0;
 
   /// Queues `message` on this process's stream to (`address`, `channel`), and connects if necessary. A stream

@@ -30,6 +30,8 @@ struct NodeConfig {
   /// The nodes of a run share their route searches if solving all destinations visits this many anchors,
   /// which takes about 10 ms. Tests lower it.
   uint64_t min_shared_anchor_count = 100'000;
+  /// A run with which the process has more memory than this fails on this node.
+  uint64_t memory_budget_bytes = UINT64_MAX;
 };
 
 class NodeProcess : public Machine {

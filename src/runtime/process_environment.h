@@ -6,6 +6,7 @@
 #include <random>
 
 #include "protocol/environment.h"
+#include "runtime/process_memory.h"
 #include "runtime/transport/transport.h"
 
 namespace throng {
@@ -28,6 +29,7 @@ class ProcessEnvironment final : public Environment {
   int64_t get_unix_time_us() override;
   uint64_t generate_random() override { return random_(); }
   double get_process_cpu_seconds() override;
+  uint64_t get_process_memory_bytes() override { return read_private_memory_bytes(); }
   void start_timer(Duration delay, std::function<void()> callback) override;
   void send_message(const Address& address, Channel channel, Message message) override;
   void open_stream(const Address& address, Channel channel) override;

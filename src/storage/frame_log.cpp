@@ -178,15 +178,7 @@ void FrameLog::abandon_segment() {
     // The next store of these files evicts their cached pages, so it finds only what the disk has.
     spdlog::warn("{}", error.what());
   }
-  const auto lock = lock_index();
-  std::erase_if(extents_, [this](const Extent& extent) {
-    return extent.segment == last_segment_ && extent.first_offset >= synced_size_;
-  });
-  for (Extent& extent : extents_) {
-    if (extent.segment == last_segment_)
-      extent.last_offset = std::min<uint64_t>(extent.last_offset, synced_size_ - 1);
-  }
-  ++removal_count_;
+  unsynced_frames_.clear();
 }
 
 void FrameLog::discard_unsynced_frames() {
@@ -202,7 +194,7 @@ void FrameLog::run_write(const std::function<void()>& write) {
   }
 }
 
-void FrameLog::append_frame(ByteSpan frame) {
+void FrameLog::append_frame(ByteSpan frame, std::function<void()> handle_sync) {
   if (file_size_ >= segment_size_) close_segment();
   if (!file_) {
     {
@@ -213,8 +205,8 @@ void FrameLog::append_frame(ByteSpan frame) {
     file_size_ = synced_size_ = 0;
   }
   run_write([&] { file_->append_bytes(frame); });
-  const auto lock = lock_index();
-  index_frame(last_segment_, {*parse_frame_prefix(frame), static_cast<uint32_t>(file_size_)});
+  unsynced_frames_.emplace_back(Location{*parse_frame_prefix(frame), static_cast<uint32_t>(file_size_)},
+                                std::move(handle_sync));
   file_size_ += frame.size();
 }
 
@@ -230,8 +222,13 @@ void FrameLog::sync_frames() {
                               get_segment_path(last_segment_).string() + " was removed or truncated");
     }
   });
-  const auto lock = lock_index();
-  segment_sizes_[last_segment_] = synced_size_ = file_size_;
+  const auto frames = std::exchange(unsynced_frames_, {});
+  {
+    const auto lock = lock_index();
+    segment_sizes_[last_segment_] = synced_size_ = file_size_;
+    for (const auto& [location, handle_sync] : frames) index_frame(last_segment_, location);
+  }
+  for (const auto& [location, handle_sync] : frames) handle_sync();
 }
 
 void FrameLog::close_segment() {

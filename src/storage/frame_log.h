@@ -33,9 +33,9 @@ class FrameLog {
   FrameLog(FileSystem& file_system, std::filesystem::path directory, std::string name, uint64_t run,
            uint64_t segment_size = kMaxSegmentSize);
 
-  /// `frame` must verify. If this or sync_frames throws, the frames since the last sync are removed from the
-  /// index and from the file.
-  void append_frame(ByteSpan frame);
+  /// `frame` must verify. sync_frames indexes it, and then calls `handle_sync`. If either method throws, the
+  /// frames since the last sync are removed from the file.
+  void append_frame(ByteSpan frame, std::function<void()> handle_sync);
   void sync_frames();
 
   /// Removes the frames since the last sync in the same way. For the appending thread.
@@ -111,7 +111,7 @@ class FrameLog {
   std::filesystem::path get_segment_path(uint32_t segment) const;
   bool has_segment(uint32_t segment, uint64_t min_size) const;
   bool has_readable_frame(uint32_t segment, uint64_t first_offset);
-  /// Truncates the open segment to its synced size, closes it, and removes the rest from the index.
+  /// Truncates the open segment to its synced size, and closes it.
   void abandon_segment();
   /// Runs a write; after a failure the segment's unsynced contents are unknown, so it is never written again.
   void run_write(const std::function<void()>& write);
@@ -141,6 +141,7 @@ class FrameLog {
   std::unique_ptr<AppendFile> file_;
   uint64_t file_size_ = 0;
   uint64_t synced_size_ = 0;
+  std::vector<std::pair<Location, std::function<void()>>> unsynced_frames_;
   bool has_lost_frames_ = false;
 };
 

@@ -38,7 +38,7 @@ std::vector<FrameLog*> SegmentStore::list_logs() const {
 }
 
 void SegmentStore::append_frame(ByteSpan frame) {
-  const auto [header, entries] = verify_frame(frame);
+  auto [header, entries] = verify_frame(frame);
   if (header.run != run_) throw CorruptDataError("frame is of run {:x}, expected {:x}", header.run, run_);
   if (header.epoch == kRefillEpoch && refill_store_) return refill_store_->append_frame(frame);
   const bool is_repair = header.epoch == kRepairEpoch;
@@ -48,15 +48,17 @@ void SegmentStore::append_frame(ByteSpan frame) {
     if (entry.header.kind == RecordKind::kRetained)
       log = (is_repair ? repair_retained_log_ : retained_log_).get();
   }
-  log->append_frame(frame);
-  for (const DirectoryEntry& entry : entries) {
-    spans_->add_record(header.generation, header.tick, entry.header);
-    if (is_repair) repair_spans_->add_record(header.generation, header.tick, entry.header);
-    if (entry.header.kind != RecordKind::kHistory) continue;
-    const std::lock_guard lock(history_index_->mutex);
-    if (header.tick != kNoIndex)
-      history_index_->keys[entry.header.region].add(make_batch_key(header.generation, header.tick));
-  }
+  // The store may be moved before the sync.
+  log->append_frame(frame, [spans = spans_.get(), repair_spans = is_repair ? repair_spans_.get() : nullptr,
+                            history = history_index_.get(), header = header, entries = std::move(entries)] {
+    for (const DirectoryEntry& entry : entries) {
+      spans->add_record(header.generation, header.tick, entry.header);
+      if (repair_spans != nullptr) repair_spans->add_record(header.generation, header.tick, entry.header);
+      if (entry.header.kind != RecordKind::kHistory || header.tick == kNoIndex) continue;
+      const std::lock_guard lock(history->mutex);
+      history->keys[entry.header.region].add(make_batch_key(header.generation, header.tick));
+    }
+  });
 }
 
 void SegmentStore::sync_frames() {

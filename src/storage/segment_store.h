@@ -21,7 +21,7 @@ class SegmentStore {
   /// Indexes the segments in `directory`, which need not exist. It never modifies existing segments.
   SegmentStore(FileSystem& file_system, const std::filesystem::path& directory, uint64_t run);
 
-  /// Appends the output of encode_frame; readable at once, and durable after sync_frames.
+  /// Appends the output of encode_frame; durable, readable and listed after sync_frames.
   /// Throws CorruptDataError for a frame that does not verify or is of another run, and std::system_error.
   void append_frame(ByteSpan frame);
 

@@ -34,6 +34,7 @@ void test_input(ByteSpan input) {
   for (const Record& record : decode_frame(input).records)
     THRONG_CHECK(record.header.kind <= RecordKind::kRetained);
   store.append_frame(input);
+  store.sync_frames();
   store.list_spans();
 }
 

@@ -15,12 +15,18 @@
 namespace throng {
 namespace {
 
+constexpr uint64_t kBytesPerMegabyte = 1'000'000;
+/// The rest is for the system, the world file, and the growth between two checks.
+constexpr uint64_t kMemoryBudgetPercent = 90;
+
 struct NodeArguments {
   DaemonOptions daemon;
   MemberOptions member{.listen_address = "127.0.0.1:0"};
   NodeConfig config;
   std::vector<std::string> retired_directories;
   size_t thread_count = get_core_count();
+  uint32_t memory_budget_megabytes =
+      read_memory_limit_bytes() / kBytesPerMegabyte * kMemoryBudgetPercent / 100;
   /// Providers give two minutes' notice.
   uint32_t drain_timeout_seconds = 110;
 };
@@ -44,6 +50,7 @@ void run_node(const NodeArguments& arguments) {
                                  arguments.member.cluster_id);
   if (config.host.empty()) config.host = get_default_host();
   config.address = get_advertised_address(arguments.member, environment.get_port());
+  config.memory_budget_bytes = arguments.memory_budget_megabytes * kBytesPerMegabyte;
   config.data_directory = arguments.daemon.data_directory;
   config.retired_directories.assign(arguments.retired_directories.begin(),
                                     arguments.retired_directories.end());
@@ -88,6 +95,10 @@ void add_node_command(CLI::App& app) {
                   "A group of hosts that may be lost together, such as an availability zone or a rack")
       ->envname("THRONG_ZONE");
   add_thread_option(command, arguments->thread_count);
+  add_integer_option(command, "--memory-budget", arguments->memory_budget_megabytes,
+                     "MB of memory beyond which a run moves to other nodes (default: 90% of the machine's or "
+                     "the control group's)")
+      ->check(CLI::Range(1U, UINT32_MAX));
   add_integer_option(
       command, "--drain-timeout", arguments->drain_timeout_seconds,
       "The most seconds that the node takes after SIGTERM to hand over its regions and records")

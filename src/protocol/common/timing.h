@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/environment.h"
 
 // The durations that several parts of the protocol must agree on (docs/protocol.md#failure-detection).
@@ -49,6 +51,10 @@ inline constexpr int kMaxQuarantineDoublingCount = 4;
 /// After this long without a failure, a node's next quarantine is the shortest again.
 inline constexpr Duration kFailureMemory = 3min;
 
+constexpr Duration get_quarantine_duration(int earlier_count) {
+  return kMinQuarantine * (1 << std::min(earlier_count, kMaxQuarantineDoublingCount));
+}
+
 /// A source ends a copy of records when the leader's call times out, because the leader then requests the
 /// rest.
 inline constexpr Duration kCopyTimeout = 10min;
@@ -73,6 +79,6 @@ static_assert(kSlowRoundTripTime < kSlowAnswerTime && kSlowWriteTime < kHungWrit
 // A node that is quarantined for its disk stays so while the write hangs.
 static_assert(kHungWriteTime < kMinDiskTimeout);
 // A node that fails after each quarantine keeps the longest one.
-static_assert(kMinQuarantine * (1 << kMaxQuarantineDoublingCount) < kFailureMemory);
+static_assert(get_quarantine_duration(kMaxQuarantineDoublingCount) < kFailureMemory);
 
 }  // namespace throng::timing

@@ -26,6 +26,9 @@ using namespace std::chrono_literals;
 /// Registrations start at this interval, which doubles.
 constexpr Duration kMinRegistrationInterval = 20ms;
 constexpr Duration kMinReportInterval = 2ms;
+constexpr Duration kMemoryCheckInterval = 100ms;
+/// The allocator returns the memory of the previous generation to the system within this time.
+constexpr Duration kMemoryReleaseTime = 3s;
 constexpr Duration kProbeTimeout = 10s;
 constexpr uint32_t kMaxProbeBytes = 16 << 20;
 /// How long a model is kept for a next generation, such as a new leader's.
@@ -165,9 +168,26 @@ class NodeMachine final : public NodeProcess {
       writer_.report_health(heartbeat);
       heartbeat.set_disk_stall_us(std::max(heartbeat.disk_stall_us(), watchdog_.get_disk_stall().count()));
       messenger_.get_round_trips().report_samples(heartbeat);
+      check_memory();
       if (stepper_) stepper_->take_progress(*heartbeat.mutable_progress());
     }
     messenger_.send_envelope(coordinator, Channel::kControl, std::move(envelope), std::move(padding));
+  }
+
+  /// Absent while the process is within its budget.
+  std::optional<std::string> describe_memory_excess() {
+    const uint64_t byte_count = environment_.get_process_memory_bytes();
+    if (byte_count <= config_.memory_budget_bytes) return std::nullopt;
+    return fmt::format("with this run it uses {} MB of memory, and its --memory-budget is {} MB",
+                       byte_count / 1'000'000, config_.memory_budget_bytes / 1'000'000);
+  }
+
+  /// Gives up the generation before the kernel ends the process, which also serves other runs' records.
+  void check_memory() {
+    if (!stepper_ || scheduler_.get_time() < memory_check_time_) return;
+    memory_check_time_ = scheduler_.get_time() + kMemoryCheckInterval;
+    if (const std::optional<std::string> error = describe_memory_excess())
+      stepper_->report_failure(*error, false);
   }
 
   /// Follows the leader of the highest term, and returns false for a message of an earlier one, or of one
@@ -296,17 +316,14 @@ class NodeMachine final : public NodeProcess {
     }
     stepper_ = std::make_unique<Stepper>(context_, prepare.lineage(), Generation(prepare.generation()));
     model_expiry_ = scheduler_.get_time() + kModelRetention;
+    memory_check_time_ = Time::max();
     if (tables_ && tables_->get_model()->get_definition() == definition) {
       tables_->keep_tables({prepare.table_checksums().begin(), prepare.table_checksums().end()});
-      return answer_prepare(prepare, responder);
+      return answer_within_budget(prepare, responder);
     }
     tables_.reset();
     const auto adopt_model = [this, responder, prepare](auto& model) {
-      if (!model.value) {
-        wire::Prepared answer;
-        answer.set_model_error("it cannot construct the model: " + model.error);
-        return responder.send_response({}, share_bytes(serialize_message(answer)));
-      }
+      if (!model.value) return send_model_error(responder, "it cannot construct the model: " + model.error);
       if (!is_in_generation(Generation(prepare.generation())))
         return responder.send_status("the generation was superseded");
       tables_ = std::make_shared<TableCache>(context_, model.value, config_.min_shared_anchor_count,
@@ -316,7 +333,7 @@ class NodeMachine final : public NodeProcess {
       // Listing all records indexes them, which would delay writes if an audit did it later.
       wire::Prepare full_prepare = prepare;
       full_prepare.clear_expected_tick();
-      answer_prepare(full_prepare, responder);
+      answer_within_budget(full_prepare, responder);
     };
     files_.load_file(definition.world_hash, {prepare.world_sources().begin(), prepare.world_sources().end()},
                      true, [this, responder, definition, adopt_model](const FileCache::FileResult& world) {
@@ -328,6 +345,30 @@ class NodeMachine final : public NodeProcess {
                            },
                            adopt_model);
                      });
+  }
+
+  static void send_model_error(const Messenger::Responder& responder, const std::string& error) {
+    wire::Prepared answer;
+    answer.set_model_error(error);
+    responder.send_response({}, share_bytes(serialize_message(answer)));
+  }
+
+  void answer_within_budget(const wire::Prepare& prepare, const Messenger::Responder& responder,
+                            Duration wait_time = {}) {
+    if (!is_in_generation(Generation(prepare.generation())))
+      return responder.send_status("the generation was superseded");
+    const std::optional<std::string> error = describe_memory_excess();
+    if (!error) {
+      memory_check_time_ = scheduler_.get_time();
+      return answer_prepare(prepare, responder);
+    }
+    if (wait_time < kMemoryReleaseTime) {
+      return scheduler_.start_timer(kMemoryCheckInterval, [=, this] {
+        answer_within_budget(prepare, responder, wait_time + kMemoryCheckInterval);
+      });
+    }
+    tables_.reset();
+    send_model_error(responder, *error);
   }
 
   void answer_prepare(const wire::Prepare& prepare, const Messenger::Responder& responder) {
@@ -446,6 +487,7 @@ class NodeMachine final : public NodeProcess {
   /// With the model of the last generation.
   std::shared_ptr<TableCache> tables_;
   Time model_expiry_{};
+  Time memory_check_time_{};
   std::unique_ptr<Stepper> stepper_;
   Scheduler scheduler_;
 };

@@ -102,6 +102,7 @@ void SimulatedCluster::start_server(Server& server) {
                     server.retired_directories,
                     "/worlds"};
   config.zone = server.zone;
+  config.memory_budget_bytes = kMemoryBudgetBytes;
   for (const Server& coordinator : coordinators_) config.coordinators.push_back(coordinator.address);
   config.min_shared_anchor_count = shape_.min_shared_anchor_count;
   server.process->machine = make_node(std::move(config), *server.process);

@@ -46,6 +46,9 @@ struct ClusterShape {
 /// event. Methods throw Violation, also when the code under test logs an error.
 class SimulatedCluster {
  public:
+  /// Of each node.
+  static constexpr uint64_t kMemoryBudgetBytes = 1'000'000'000;
+
   /// Starts all servers. If `is_verbose`, the log goes to standard error, with simulated times.
   SimulatedCluster(uint64_t seed, const ClusterShape& shape, bool is_verbose = false);
   ~SimulatedCluster();

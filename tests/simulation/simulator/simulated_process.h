@@ -81,6 +81,7 @@ class SimulatedProcess final : public Environment,
   int64_t get_unix_time_us() override { return get_time().count(); }
   uint64_t generate_random() override { return system_.random.draw_bits(); }
   double get_process_cpu_seconds() override { return 0; }
+  uint64_t get_process_memory_bytes() override { return memory_bytes; }
   void start_timer(Duration delay, std::function<void()> callback) override;
   void send_message(const Address& address, Channel channel, Message message) override;
   void open_stream(const Address& address, Channel channel) override;
@@ -111,6 +112,7 @@ class SimulatedProcess final : public Environment,
   void reset_streams(const Address& address);
 
   std::unique_ptr<Machine> machine;
+  uint64_t memory_bytes = 0;
   /// Multiplies the duration of compute tasks.
   uint32_t slowdown = 1;
   /// Added to each message that it sends, and to each task of its disk.

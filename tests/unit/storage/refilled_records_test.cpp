@@ -24,6 +24,7 @@ TEST(RefilledRecordsTest, ARefilledRecordReplacesADamagedOriginalOfAnotherKind) 
   file_system.replace_file(directory.get_path() / "state-000001.segment", originals);
   SegmentStore store(file_system, directory.get_path(), kRun);
   store.append_frame(make_frame(kRefillEpoch, 1, RecordKind::kSnapshot));
+  store.sync_frames();
 
   std::set<uint64_t> regions = {kRegion};
   const std::vector<Frame> frames = store.take_whole_records(kGeneration, 1, regions);

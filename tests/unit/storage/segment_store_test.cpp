@@ -101,11 +101,33 @@ TEST_F(SegmentStoreTest, TruncationKeepsTheCompleteFrames) {
   }
 }
 
+TEST_F(SegmentStoreTest, ListsNoFrameBeforeItsSync) {
+  // The first listing builds the indices, and later ones use the updates.
+  for (const bool is_listed_before : {false, true}) {
+    SegmentStore store(get_system_file_system(),
+                       segment_path_.parent_path() / std::to_string(is_listed_before), kRun);
+    const auto expect_nothing_listed = [&] {
+      EXPECT_THAT(store.list_spans(), IsEmpty());
+      EXPECT_TRUE(store.list_history_batches().empty());
+      EXPECT_THAT(read_chain(store, kGeneration, 0), IsEmpty());
+    };
+    if (is_listed_before) expect_nothing_listed();
+    store.append_frame(make_frame(0));
+    store.append_frame(encode_history_frame(kRun, encode_history_batch({kGeneration, 0})));
+    expect_nothing_listed();
+    store.sync_frames();
+    EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 0, 0}));
+    EXPECT_FALSE(store.list_history_batches().empty());
+  }
+}
+
 TEST_F(SegmentStoreTest, SpansFollowAppendsInAnyOrder) {
   SegmentStore store = open_store();
   for (const Tick tick : {4, 6, 7, 10}) store.append_frame(make_frame(tick));
+  store.sync_frames();
   EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 10, 10}));
   for (const Tick tick : {5, 9, 8, 8}) store.append_frame(make_frame(tick));
+  store.sync_frames();
   EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 5, 10}));
 }
 
@@ -114,6 +136,7 @@ TEST_F(SegmentStoreTest, FindsFramesOfManyBlocksThatWereAppendedOutOfOrder) {
   SegmentStore store = open_store();
   for (Tick index = 0; index < kFrameCount; ++index) {
     store.append_frame(make_frame(index * 37 % kFrameCount));
+    if (index % 100 == 2) store.sync_frames();
     // A read must not hide the frames that follow it.
     store.read_frames(kGeneration, 0, [](const RecordHeader&) { return true; });
   }
@@ -129,6 +152,7 @@ TEST_F(SegmentStoreTest, ListsHistoryBatchesAsIntervalsWithoutThoseThatFailVerif
   SegmentStore store = open_store();
   for (const uint32_t sequence : {3, 2, 0, 1})
     store.append_frame(encode_history_frame(kRun, encode_history_batch({kGeneration, sequence})));
+  store.sync_frames();
   const BatchSet keys(BatchInterval(make_batch_key(kGeneration, 0), make_batch_key(kGeneration, 4)));
   EXPECT_TRUE(store.list_history_batches() == keys);
   segment_path_.replace_filename("history-000001.segment");
@@ -162,6 +186,7 @@ TEST_F(SegmentStoreTest, SpansOmitARecordThatFailedVerification) {
   EXPECT_THAT(store.list_spans(),
               ElementsAre(RecordSpan{kGeneration, kRegion, 0, 0}, RecordSpan{kGeneration, kRegion, 5, 11}));
   store.append_frame(make_frame(1));
+  store.sync_frames();
   EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 0, 11}));
   EXPECT_EQ(decode_chain(read_chain(store, kGeneration, 3)), make_state(3));
 }

@@ -140,6 +140,7 @@ Member* Membership::register_member(const wire::Envelope& envelope) {
   member.is_draining = std::ranges::count(draining_nodes_, member.id) != 0;
   member.is_unprobed = true;
   member.faults.clear();
+  exclusions_.remove_node(member.id);
   detect_crash_loop(member, !is_new);
   return &member;
 }
@@ -256,6 +257,7 @@ void Membership::check_members() {
       departed_members_.insert(members_.extract(member.id));
   }
   if (term_ == 0) return;
+  exclusions_.remove_expired_exclusions(now);
   for (const NodeId node : detector_.advance_time(elapsed)) handle_timeout(members_.at(node));
   for (const Quarantine& quarantine : quarantines_.advance_time(elapsed, now)) quarantine_node(quarantine);
   if (std::vector<NodeLink> links = links_.check_links(now); !links.empty())
@@ -390,6 +392,22 @@ void Membership::quarantine_node(const Quarantine& quarantine) {
   member.faults[quarantine.kind] = {now + duration, now + kMaxSlownessDuration, quarantine.peer};
   member.fault = quarantine.reason;
   start_session(member);
+}
+
+void Membership::exclude_node(RunId run, NodeId node, const std::string& reason) {
+  const Duration duration = exclusions_.add_exclusion(run, node, reason, environment_.get_time());
+  spdlog::warn("excluding node {} from run {:016x} for {:.0f} s: {}", node, run, convert_to_seconds(duration),
+               reason);
+  Member& member = edit_member(node);
+  member.fault = reason;
+  start_session(member);
+}
+
+std::vector<PlannerNode> Membership::list_run_nodes(RunId run,
+                                                    const std::function<bool(NodeId)>& filter) const {
+  const std::map<NodeId, std::string> exclusions = list_exclusions(run);
+  return list_placement_nodes(
+      [&](NodeId node) { return !exclusions.contains(node) && (!filter || filter(node)); });
 }
 
 void Membership::quarantine_link_ends(std::vector<NodeLink> links) {

@@ -11,6 +11,7 @@
 #include "protocol/coordinator/cluster/failure_detector.h"
 #include "protocol/coordinator/cluster/link_monitor.h"
 #include "protocol/coordinator/cluster/quarantine_policy.h"
+#include "protocol/coordinator/cluster/run_exclusions.h"
 #include "protocol/wait.h"
 
 namespace throng {
@@ -34,6 +35,15 @@ class Membership {
 
   /// Takes a node out of service, for longer each time.
   void quarantine_node(const Quarantine& quarantine);
+  /// Keeps only `run` off a node, and ends the node's part in it.
+  void exclude_node(RunId run, NodeId node, const std::string& reason);
+  /// As in RunExclusions.
+  std::map<NodeId, std::string> list_exclusions(RunId run) const {
+    return exclusions_.list_exclusions(run, environment_.get_time());
+  }
+  /// As list_placement_nodes, without those that `run` excludes.
+  std::vector<PlannerNode> list_run_nodes(RunId run,
+                                          const std::function<bool(NodeId)>& filter = nullptr) const;
   /// Quarantines one end of each of `links`.
   void quarantine_link_ends(std::vector<NodeLink> links);
   /// Tolerates a reset of the link, but not a second one soon after.
@@ -117,6 +127,7 @@ class Membership {
   MemberTable departed_members_;
   FailureDetector detector_{members_};
   QuarantinePolicy quarantines_{members_};
+  RunExclusions exclusions_;
   LinkMonitor links_{messenger_, members_};
   std::vector<NodeId> draining_nodes_;
   uint64_t version_ = 0;

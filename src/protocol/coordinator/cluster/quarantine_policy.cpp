@@ -93,7 +93,7 @@ bool QuarantinePolicy::record_link_reset(const NodeLink& link, Time now) {
 
 Duration QuarantinePolicy::record_quarantine(Member& member, Time now) {
   member.failures.expiry = now + kFailureMemory;
-  return kMinQuarantine * (1 << std::min(member.failures.quarantine_count++, kMaxQuarantineDoublingCount));
+  return get_quarantine_duration(member.failures.quarantine_count++);
 }
 
 }  // namespace throng

@@ -99,11 +99,12 @@ std::set<NodeId> CrashGuard::list_crashed_nodes() const {
 
 void CrashGuard::exclude_crashed_nodes() {
   const std::set<NodeId> nodes = list_crashed_nodes();
-  if (membership_.list_placement_nodes([&](NodeId node) { return !nodes.contains(node); }).empty()) return;
+  if (membership_.list_run_nodes(run_, [&](NodeId node) { return !nodes.contains(node); }).empty()) return;
   for (const NodeId node : nodes) {
     const Member& member = *membership_.find_member(node);
-    if (member.generation == generation_ && member.can_compute())
-      membership_.quarantine_node({node, "its process ended in an attempt to compute the same tick"});
+    if (member.generation == generation_ && member.can_compute() &&
+        !membership_.list_exclusions(run_).contains(node))
+      membership_.exclude_node(run_, node, "its process ended in an attempt to compute the same tick");
   }
 }
 

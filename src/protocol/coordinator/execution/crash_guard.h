@@ -12,7 +12,7 @@ namespace throng {
 /// until the same process answers again.
 class CrashGuard {
  public:
-  explicit CrashGuard(Membership& membership) : membership_(membership) {}
+  CrashGuard(Membership& membership, RunId run) : membership_(membership), run_(run) {}
 
   /// Call it periodically, and before a generation is destroyed. `generation` is zero between generations,
   /// `needed_nodes` are sorted, and `tick_count` grows with every tick that the run computes or recomputes.
@@ -60,6 +60,7 @@ class CrashGuard {
   void pause_or_fail_run();
 
   Membership& membership_;
+  const RunId run_;
   /// The generation of the previous check, its nodes at that time, and those that have ever crashed in it.
   Generation generation_{};
   std::map<NodeId, ParticipantState> participants_;

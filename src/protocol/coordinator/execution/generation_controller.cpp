@@ -76,8 +76,8 @@ void GenerationController::end_generation(GenerationEnd::Kind kind, std::string 
 void GenerationController::fail_generation(NodeId node, const std::string& error) {
   // The cause may be local, such as a lack of memory, so the next attempt uses other nodes if it can.
   Membership& membership = node_client_.edit_membership();
-  if (!membership.list_placement_nodes([node](NodeId other) { return other != node; }).empty())
-    membership.quarantine_node({node, error});
+  if (!membership.list_run_nodes(archive_.get_run(), [node](NodeId other) { return other != node; }).empty())
+    membership.exclude_node(archive_.get_run(), node, error);
   end_generation(GenerationEnd::Kind::kFailed, fmt::format("node {}: {}", node, error), node);
 }
 
@@ -90,7 +90,7 @@ void GenerationController::check_model_errors() {
   if (!is_node_fault && !participants_.has_all_answers()) return;
   for (const auto& [node, error] : errors) {
     if (!is_node_fault) return fail_generation(node, error);
-    node_client_.edit_membership().quarantine_node({node, error});
+    node_client_.edit_membership().exclude_node(archive_.get_run(), node, error);
   }
 }
 

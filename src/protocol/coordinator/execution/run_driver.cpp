@@ -220,7 +220,7 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   if (!is_completed_) archive_.get_repairer().request_audit();
   if (end.kind == GenerationEnd::Kind::kFailed) {
     spdlog::error("a generation of run {:016x} failed: {}", archive_.get_run(), end.reason);
-    const bool is_host_fault = end.node && quarantine_failing_host(*end.node);
+    const bool is_host_fault = end.node && exclude_failing_host(*end.node);
     if (!is_host_fault && ++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) {
       // The run may fit only in the memory of the nodes that have yet to start.
       const std::optional<NodeId> node = find_unregistered_node();
@@ -239,17 +239,18 @@ void RunDriver::handle_generation_end(const GenerationEnd& end) {
   scheduler_.start_timer(kGenerationDelay, [this] { is_busy_ = false; });
 }
 
-bool RunDriver::quarantine_failing_host(NodeId node) {
+bool RunDriver::exclude_failing_host(NodeId node) {
   Membership& membership = node_client_.edit_membership();
   const std::string& host = membership.find_member(node)->host;
   const auto is_on_other_host = [&](NodeId other) { return membership.find_member(other)->host != host; };
   std::set<NodeId>& nodes = failed_nodes_[host];
   if (!nodes.insert(node).second || nodes.size() < 2 ||
-      membership.list_placement_nodes(is_on_other_host).empty())
+      membership.list_run_nodes(archive_.get_run(), is_on_other_host).empty())
     return false;
   for (const auto& [id, member] : membership.get_members()) {
     if (member.host == host && member.generation == 0 && member.can_store())
-      membership.quarantine_node({id, fmt::format("a run has failed on {} nodes of its host", nodes.size())});
+      membership.exclude_node(archive_.get_run(), id,
+                              fmt::format("the run has failed on {} nodes of its host", nodes.size()));
   }
   return true;
 }

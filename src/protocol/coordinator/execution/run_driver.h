@@ -50,8 +50,8 @@ class RunDriver {
   void start_generation(Tick start_tick_count, Tick last_tick);
   void handle_generation_end(const GenerationEnd& end);
   /// If another node of the host of `node` has failed since the last commit, and two other hosts remain,
-  /// quarantines that host's nodes that no run uses. Returns whether it did, at most once for each `node`.
-  bool quarantine_failing_host(NodeId node);
+  /// excludes that host's idle nodes from the run. Returns whether it did, at most once for each `node`.
+  bool exclude_failing_host(NodeId node);
   void end_run(const std::string& error);
 
   Environment& environment_;

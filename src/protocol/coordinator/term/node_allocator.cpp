@@ -95,7 +95,7 @@ class NodePool {
     std::optional<std::pair<decltype(get_rank(0)), size_t>> best;
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const Share* const owner = owners_[index];
-      if (owner == &share ||
+      if (owner == &share || share.demand->excluded_nodes.contains(nodes_[index].id) ||
           (owner != nullptr && !(is_donor(*owner) && owner->can_spare_node(nodes_[index]))))
         continue;
       if (!share.has_two_hosts() && share.count_nodes(nodes_[index].host) > 0) continue;
@@ -168,9 +168,10 @@ void fill_shares(std::deque<Share>& shares, NodePool& pool) {
     }
     share.has_two_hosts() ? viable_shares.push_back(&share) : pool.release_nodes(share);
   }
-  if (viable_shares.empty()) return;
-  while (pool.take_node(*std::ranges::min(viable_shares, {}, &Share::get_fill),
-                        [](const Share&) { return false; })) {
+  // A share that finds no free node leaves those that it excludes to the others.
+  for (std::vector<Share*> open_shares = viable_shares; !open_shares.empty();) {
+    const auto share = std::ranges::min_element(open_shares, {}, &Share::get_fill);
+    if (!pool.take_node(**share, [](const Share&) { return false; })) open_shares.erase(share);
   }
   const auto has_surplus = [](const Share& owner) { return owner.node_count > owner.target_count; };
   for (Share* const share : viable_shares) {
@@ -213,9 +214,9 @@ std::vector<NodeAllocator::Request> NodeAllocator::list_requests(std::span<const
   for (const Request& request : requests_) previous_counts[request.run] = request.agent_count;
   std::vector<Request> requests;
   for (const RunDemand& demand : demands) {
-    Request& request =
-        requests.emplace_back(Request{demand.run, demand.is_recomputation ? 1 : -int64_t{demand.priority}, 0,
-                                      previous_counts[demand.run], demand.useful_node_count});
+    Request& request = requests.emplace_back(
+        Request{demand.run, demand.is_recomputation ? 1 : -int64_t{demand.priority}, 0,
+                previous_counts[demand.run], demand.useful_node_count, demand.excluded_nodes});
     for (Duration slice = kFirstTimeSlice; slice <= service_times_.at(demand.group);
          slice *= kTimeSliceGrowth)
       ++request.time_slice;
@@ -232,7 +233,9 @@ std::vector<size_t> NodeAllocator::order_demands(std::span<const RunDemand> dema
   for (size_t index = 0; index < demands.size(); ++index) {
     std::set<std::string_view> hosts;
     std::set<NodeId>& nodes = allocation_[demands[index].run];
-    std::erase_if(nodes, [&](NodeId node) { return !node_hosts.contains(node); });
+    std::erase_if(nodes, [&](NodeId node) {
+      return !node_hosts.contains(node) || demands[index].excluded_nodes.contains(node);
+    });
     for (const NodeId node : nodes) hosts.insert(node_hosts.at(node));
     // A run that has lost a host waits before one that computes.
     keys.emplace_back(requests_[index].rank, requests_[index].time_slice, hosts.size() < 2, index);
@@ -272,7 +275,8 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
   // with only nodes that the other holds.
   for (Share& share : shares) {
     for (const NodeId node : share.demand->held_nodes) {
-      if (node_indices.contains(node)) pool.set_holder(node_indices.at(node), share);
+      if (node_indices.contains(node) && !share.demand->excluded_nodes.contains(node))
+        pool.set_holder(node_indices.at(node), share);
     }
   }
   allocation_.clear();

@@ -27,6 +27,8 @@ struct RunDemand {
   uint32_t priority = 0;
   /// The run has ended, and only restores lost ticks. It comes after all others, whatever its priority.
   bool is_recomputation = false;
+  /// It gets none of these.
+  std::set<NodeId> excluded_nodes;
 };
 
 /// Divides the nodes among the runs (docs/protocol.md#concurrent-runs). Any allocation is correct, so it may
@@ -52,6 +54,7 @@ class NodeAllocator {
     /// Follows the run's count only in large steps.
     uint64_t agent_count = 0;
     size_t useful_node_count = 0;
+    std::set<NodeId> excluded_nodes;
 
     bool operator==(const Request&) const = default;
   };

@@ -9,6 +9,10 @@
 namespace throng {
 namespace {
 
+bool span_two_hosts(std::span<const PlannerNode> nodes) {
+  return std::ranges::any_of(nodes, [&](const PlannerNode& node) { return node.host != nodes.front().host; });
+}
+
 std::string make_group_key(const RunArchive& archive) {
   return fmt::format("{} {} {}", archive.get_entry().world_hash(), archive.get_definition().last_tick,
                      archive.get_spec().ticks_per_second());
@@ -37,11 +41,14 @@ RunScheduler::RunScheduler(Environment& environment, NodeClient& node_client, Ti
 
 void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
   distribute_cpu_time();
+  const Membership& membership = node_client_.get_membership();
+  bool can_separate_zones = true;
   std::vector<RunDemand> demands;
   for (RunArchive* const archive : archives) {
     const RunId run = archive->get_run();
     const bool is_new = !runs_.contains(run);
-    if (is_new) runs_.emplace(run, ScheduledRun{archive, {run}, CrashGuard(node_client_.edit_membership())});
+    if (is_new)
+      runs_.emplace(run, ScheduledRun{archive, {run}, CrashGuard(node_client_.edit_membership(), run)});
     ScheduledRun& scheduled = runs_.at(run);
     if (is_new) {
       scheduled.demand.group = make_group_key(*archive);
@@ -58,14 +65,28 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
     }
     scheduled.demand.is_recomputation = get_run_state(archive->get_entry()) > RunState::kRunning;
     if (scheduled.driver ? !scheduled.driver->needs_nodes() : awaits_registrations(*archive)) continue;
+    scheduled.demand.excluded_nodes.clear();
+    for (const auto& [node, reason] : membership.list_exclusions(run))
+      scheduled.demand.excluded_nodes.insert(node);
+    if (!scheduled.demand.excluded_nodes.empty()) {
+      std::vector<PlannerNode> nodes = membership.list_placement_nodes();
+      std::erase_if(
+          nodes, [&](const PlannerNode& node) { return scheduled.demand.excluded_nodes.contains(node.id); });
+      if (!span_two_hosts(nodes)) continue;
+      can_separate_zones &= std::ranges::any_of(nodes, [&](const PlannerNode& node) {
+        return node.zone.empty() || node.zone != nodes.front().zone;
+      });
+    }
     demands.push_back(scheduled.demand);
     if (GenerationController* const controller = scheduled.get_controller())
       demands.back().held_nodes = controller->list_needed_nodes();
   }
   const uint64_t version = node_client_.get_membership().get_version();
   const bool have_members_changed = std::exchange(membership_version_, version) != version;
-  if (have_members_changed)
-    placement_nodes_ = merge_hosts_by_domain(node_client_.get_membership().list_placement_nodes());
+  if (std::exchange(can_separate_zones_, can_separate_zones) != can_separate_zones || have_members_changed) {
+    placement_nodes_ = membership.list_placement_nodes();
+    if (can_separate_zones) placement_nodes_ = merge_hosts_by_domain(std::move(placement_nodes_));
+  }
   const Time now = environment_.get_time();
   allocator_.update_allocation(demands, placement_nodes_, now - std::exchange(update_time_, now));
   for (auto& [run, scheduled] : runs_) apply_allocation(run, scheduled, have_members_changed);
@@ -163,6 +184,11 @@ void RunScheduler::describe_run(RunStatus& status) const {
     status.set_wait({WaitReason::kWorldFile});
   } else if (awaits_registrations(*entry->second.archive)) {
     status.set_wait({WaitReason::kRegistration});
+  } else if (const auto exclusions = node_client_.get_membership().list_exclusions(status.run);
+             !exclusions.empty()) {
+    status.set_wait({.reason = WaitReason::kSecondHost,
+                     .node = exclusions.begin()->first,
+                     .error = exclusions.begin()->second});
   } else if (status.state == RunState::kRunning) {
     status.set_wait({WaitReason::kAllocation});
   }

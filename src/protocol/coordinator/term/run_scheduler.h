@@ -56,6 +56,8 @@ class RunScheduler {
   NodeAllocator allocator_;
   std::map<RunId, ScheduledRun> runs_;
   std::optional<uint64_t> membership_version_;
+  /// False while some run is excluded from all zones but one.
+  bool can_separate_zones_ = true;
   std::vector<PlannerNode> placement_nodes_;
   Time update_time_;
   /// As of the previous call of distribute_cpu_time.

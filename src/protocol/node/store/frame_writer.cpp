@@ -39,7 +39,7 @@ std::vector<std::string> FrameWriter::store_batch(RecordStores& stores, const st
     }
     for (const auto& [run, store] : written_stores) store->sync_frames();
   } catch (const std::exception&) {
-    // An inventory lists every indexed frame as a copy, and no later batch may come to sync these.
+    // The next batch would otherwise store frames whose write is reported as failed.
     for (const auto& [run, store] : written_stores) store->discard_unsynced_frames();
     throw;
   }
