@@ -140,7 +140,8 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick, const Invent
        retention = committer_.get_history().get_retention(), catalog = catalog_, inputs = std::move(inputs)] {
         return audit_records(*history, tick_count, retention, *catalog, inputs);
       },
-      [this, awaits_reference, is_complete, checksums = scan.reference_checksums](TaskResult<Audit>& result) {
+      [this, has_targets = !node_client_.get_membership().list_placement_nodes().empty(), awaits_reference,
+       is_complete, checksums = scan.reference_checksums](TaskResult<Audit>& result) {
         if (!result.error.empty()) {
           spdlog::error("cannot audit run {:016x}: {}", request_.lineage(0), result.error);
           request_audit();
@@ -151,7 +152,8 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick, const Invent
         audit_.is_complete = is_complete && result.error.empty();
         ++audit_number_;
         if (awaits_reference && audit_.under_replicated_count > 0) request_audit();
-        if (audit_.transfers.empty()) transfer_failures_.clear();
+        // Without two hosts no transfer is planned, which says nothing about the links.
+        if (audit_.transfers.empty() && has_targets) transfer_failures_.clear();
         loss_time_ = audit_.lost_ticks.empty() ? std::nullopt
                                                : std::optional(loss_time_.value_or(scheduler_.get_time()));
         if (loss_time_) watch_recomputation(audit_number_);
