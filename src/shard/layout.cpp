@@ -14,11 +14,14 @@ std::vector<RegionPlacement> list_placements(const RegionMap& map) {
   return placements;
 }
 
-RegionMapPointer restore_region_map(const Layout& layout, const Domain& domain) {
+RegionMapPointer restore_region_map(const Layout& layout, const Domain& domain, const RegionMap* recent_map) {
   std::vector<Region> regions;
   regions.reserve(layout.regions.size());
   for (const RegionPlacement& placement : layout.regions) {
-    regions.push_back({placement.key, placement.box, domain.compute_ranges(placement.key, placement.box),
+    const Region* const recent = recent_map != nullptr ? recent_map->find_region(placement.key) : nullptr;
+    const bool is_known = recent != nullptr && recent->bounds == placement.box;
+    regions.push_back({placement.key, placement.box,
+                       is_known ? recent->ranges : domain.compute_ranges(placement.key, placement.box),
                        placement.owner, placement.replica});
   }
   std::ranges::sort(regions, {}, &Region::key);

@@ -200,6 +200,14 @@ TEST_F(ShardTest, RestartsFromStoredRecordsOnAnotherNodeCountAtEveryTick) {
   }
 }
 
+TEST_F(ShardTest, ARecentMapDoesNotChangeARestoredOne) {
+  const auto domain = make_domain(get_model());
+  const RegionMapPointer stored = Planner(domain, {40}).plan_initial_map(make_planner_nodes(3));
+  const RegionMapPointer recent = Planner(domain, {100}).plan_initial_map(make_planner_nodes(2));
+  const Layout layout = {.regions = list_placements(*stored)};
+  EXPECT_TRUE(restore_region_map(layout, *domain, recent.get())->get_regions() == stored->get_regions());
+}
+
 TEST_F(ShardTest, RestartsFromTheTilesOfAReferenceRun) {
   for (int tick = 0; tick < 100; ++tick) advance_reference();
   Layout layout;

@@ -43,7 +43,7 @@ StartPlan RunPlanner::plan_start(const SharedHistory& history, Tick tick_count, 
     auto [generation, layout] = history.read_history([tick](const History& locked) {
       return std::pair(locked.get_summary(tick).generation, locked.get_layout(tick));
     });
-    const RegionMapPointer stored_map = restore_region_map(layout, *domain_);
+    const RegionMapPointer stored_map = restore_region_map(layout, *domain_, last_map_.get());
     std::vector<Region> regions = stored_map->get_regions();
     for (Region& region : regions) {
       const std::vector<NodeId> holders = catalog.find_holders(
