@@ -21,3 +21,9 @@ earlier release and has the whole state; the first write divides it in one trans
 
 The extra read shifted the simulator's seeds, and crowd seed 9 then split a new cluster: etcd was lost just after a leader had offered its proposed ID, and the next term offered
 another before the nodes had shown the first. A leader now offers or adopts an ID only 1.2 s after its election.
+
+## Size
+
+`src/runtime/etcd` was expected to shrink, since the nodes now restore whatever etcd loses. It went from 2,074 lines to 2,164. What could still go keeps a single old, copied or damaged
+member from losing writes or the quorum: the barrier write, the trial start, the monitor and the checksums. Without them each such fault would become a loss of etcd, and an unconfirmed
+status while two hosts are down. They stay.

@@ -161,14 +161,9 @@ class Checker:
         return self.acknowledgement_times.get((operation, run), math.inf) < time
 
     def may_lag(self, request):
-        """Only a status that says so may be outdated, and only during a fault.
-
-        It is marked as unconfirmed or, after etcd has lost its data, as possibly incomplete.
-        """
-        answer = request["answer"]
+        """Only a status that is marked as unconfirmed may be outdated, and only during a fault."""
         return any(
-            not answer.get("is_confirmed", True)
-            or (fault.get("name") == "metadata_loss" and not answer.get("is_complete", True))
+            not request["answer"].get("is_confirmed", True)
             for fault in self.entries["fault"]
             if fault["start"] <= request["end"] and request["start"] <= fault["end"]
         )

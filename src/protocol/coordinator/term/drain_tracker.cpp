@@ -5,6 +5,8 @@
 namespace throng {
 namespace {
 
+constexpr Duration kDepartureCheckInterval = std::chrono::seconds(1);
+
 /// Whether each item of the loaded run is on two hosts, or is irreparable and on no reachable node. No audit
 /// covers the records of lost summaries.
 bool is_repair_complete(RunArchive& archive) {
@@ -33,7 +35,7 @@ DrainTracker::DrainTracker(Environment& environment, const Membership& membershi
       archives_(archives),
       sweeper_(sweeper),
       run_scheduler_(run_scheduler),
-      term_start_time_(environment.get_time()) {}
+      departure_check_time_(environment.get_time() + timing::kDepartureTime) {}
 
 void DrainTracker::update_drains() {
   const std::vector<NodeId> listed_nodes = run_table_.list_draining_nodes();
@@ -52,7 +54,10 @@ void DrainTracker::update_drains() {
   }
   if (!std::ranges::includes(std::exchange(draining_nodes_, draining_nodes), draining_nodes))
     audit_numbers_.clear();
-  departed_nodes_ = list_departed_nodes();
+  if (environment_.get_time() >= departure_check_time_ || !departed_nodes_.empty()) {
+    departure_check_time_ = environment_.get_time() + kDepartureCheckInterval;
+    departed_nodes_ = list_departed_nodes();
+  }
   if (draining_nodes_.empty() && departed_nodes_.empty()) return audit_numbers_.clear();
   if (are_draining_nodes_in_use()) {
     for (const PlannerNode& node : membership_.list_placement_nodes()) run_table_.reopen_drain(node.id);
@@ -70,7 +75,6 @@ void DrainTracker::update_drains() {
 }
 
 std::set<NodeId> DrainTracker::list_departed_nodes() const {
-  if (environment_.get_time() < term_start_time_ + timing::kDepartureTime) return {};
   std::set<NodeId> nodes = sweeper_.get_registry().list_absent_nodes();
   std::erase_if(nodes, [this](NodeId node) {
     return membership_.get_members().contains(node) || draining_nodes_.contains(node);

@@ -21,7 +21,7 @@ class DrainTracker {
   std::vector<NodeId> list_drained_nodes() const;
 
  private:
-  /// The known nodes that are not draining and have been down for timing::kDepartureTime.
+  /// The expected nodes that are neither draining nor members.
   std::set<NodeId> list_departed_nodes() const;
   /// Whether the hosts of the other nodes are too few, so that draining nodes receive new records.
   bool are_draining_nodes_in_use() const;
@@ -35,7 +35,8 @@ class DrainTracker {
   const RunArchives& archives_;
   const RunSweeper& sweeper_;
   const RunScheduler& run_scheduler_;
-  const Time term_start_time_;
+  /// The first check is late, because a node that this leader has never heard from may have just stopped.
+  Time departure_check_time_;
   std::set<NodeId> draining_nodes_;
   /// The draining nodes on which an uncommitted tick depends.
   std::set<NodeId> needed_nodes_;
