@@ -2,6 +2,8 @@
 """Measures what nodes that come and go cost a run on a local cluster, and prints JSON."""
 
 import argparse
+import collections
+import itertools
 import json
 import os
 import random
@@ -109,6 +111,7 @@ def measure_fault(arguments: argparse.Namespace, directory: Path, scenario: Path
     if digests != run_throng("digest", directory / "reference"):
         sys.exit(f"the digests differ from the reference after fault {fault}")
     gaps = list_commit_gaps(stats)[WARMUP_TICK_COUNT:]
+    tick_counts = collections.Counter(map(int, itertools.accumulate(gaps)))
     return {
         "fault": fault,
         "ticks_per_second": round(len(gaps) / sum(gaps), 1),
@@ -116,6 +119,7 @@ def measure_fault(arguments: argparse.Namespace, directory: Path, scenario: Path
         "longest_gap_seconds": [round(gap, 2) for gap in sorted(gaps)[-3:]],
         "exit_seconds": exit_times,
         "has_recomputed_records": has_refills,
+        "ticks_by_second": [tick_counts[second] for second in range(max(tick_counts))],
     }
 
 

@@ -38,8 +38,10 @@ class LossCluster : public SimulatedCluster {
                            .disk = 4ms,
                            .metadata = 4ms,
                            .table = 10ms};
+    // Longer rounds have fewer tasks, so the planner's choice would change the rate more than any fault.
     submit_run(reference, reference.make_request(kRun, {.split_threshold = options.agents_per_node,
-                                                        .initial_node_count = options.node_count}));
+                                                        .initial_node_count = options.node_count,
+                                                        .round_ticks = 1}));
     run_until_tick_count(2 * options.tick_rate);
   }
 
@@ -56,6 +58,7 @@ class LossCluster : public SimulatedCluster {
       inject_fault(find_busiest_node());
       run_for(kKillInterval);
     }
+    require_condition(find_run_status(kRun)->state == RunState::kRunning, "the run has ended too early");
     return (get_tick_count() - first_count) / convert_to_seconds(kKillCount * kKillInterval);
   }
 
@@ -93,7 +96,7 @@ class LossCluster : public SimulatedCluster {
 
 void measure_churn(const LossOptions& options) {
   const auto tick_count = static_cast<Tick>(2 * options.tick_rate * (kKillCount + 1) * (kKillInterval / 1s));
-  const auto reference = make_square_run(options.node_count * options.agents_per_node, tick_count, 400);
+  const auto reference = make_square_run(options.node_count * options.agents_per_node, tick_count, 4000);
   const double full_rate = LossCluster(options, *reference).measure_rate([](Server&) {});
   fmt::print("no fault: {:.1f} ticks/s\n", full_rate);
   const auto measure_fault = [&](const char* name, void (*inject_fault)(LossCluster&, Server&)) {
@@ -110,6 +113,7 @@ void measure_churn(const LossOptions& options) {
   measure_fault("silent, and replaced by an empty one after 5 s", [](LossCluster& cluster, Server& node) {
     cluster.stop_server(node, true);
     node.disk.files.clear();
+    node.address += "'";
     cluster.restart_later(node, 5s);
   });
   measure_fault("given notice, and restarted after 5 s", [](LossCluster& cluster, Server& node) {
