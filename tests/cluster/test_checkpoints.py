@@ -38,6 +38,29 @@ def test_the_loss_of_all_but_two_hosts_recomputes_at_most_600_ticks_or_6_s(tmp_p
     assert lost_tick + 1 - first_tick <= 600 or commit_seconds[lost_tick] - commit_seconds[first_tick] <= 6
 
 
+def test_a_run_continues_from_its_wide_checkpoint_when_all_other_records_are_lost(tmp_path):
+    scenario, directory = tmp_path / "corridor.yaml", tmp_path / "cluster"
+    text = SCENARIO.replace("400 ", "3000 ").replace("399 ", "2999 ").replace("count: 200", "count: 10")
+    scenario.write_text(text.replace("duration: 110", "duration: 2000"))
+    run_throng("reference", scenario, "--digests-only", "--output", tmp_path / "reference", "--threads", 1)
+    with start_cluster(directory, "--nodes", 12, "--threads", 1) as cluster:
+        run = cluster.submit_run(scenario, "--rate", 500)
+        wait_until(lambda: cluster.get_run_status(run)["committed_tick_count"] > 4000, timeout=600)
+        wait_until(lambda: list(directory.glob("nodes/*/runs/*/state-repair-*.segment")))
+        cluster.wait_for_ticks(run, 500)
+        cluster.wait_for_replication()
+    for path in directory.glob("nodes/*/runs/*/state-[0-9]*.segment"):
+        path.unlink()
+    with start_cluster(directory) as cluster:
+        run = f"{cluster.url}/runs/{run.rpartition('/')[2]}"
+        cluster.wait_for_ticks(run, 100)
+        run_throng("cluster", "cancel", run)
+        assert run_throng("digest", tmp_path / "reference").startswith(run_throng("digest", run))
+    shutil.rmtree(directory / "etcd")
+    log = "".join(path.read_text() for path in directory.glob("logs/coordinator-*.log"))
+    assert int(re.search(r"no copy of tick \d+ .* recomputing from tick (\d+)", log)[1]) > 4000
+
+
 def test_a_directory_with_refilled_records_exports_every_tick(tmp_path):
     scenario = tmp_path / "corridor.yaml"
     scenario.write_text(SCENARIO)

@@ -172,6 +172,16 @@ def test_run_survives_a_killed_process(long_scenario, long_digests, output, role
     assert role != "node" or read_stats(output)["recovery_count"] > 0
 
 
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_run_survives_a_node_that_gets_sigterm(long_scenario, long_digests, output, node_count):
+    with start_run(long_scenario, "--output", output, "--nodes", node_count) as run:
+        run.wait_for_digests(60)
+        os.kill(run.find_children("node")[0], signal.SIGTERM)
+        assert run.wait_for_exit() == 0, run.errors
+    assert run_throng("digest", output) == long_digests
+    assert any("leaving within" in path.read_text() for path in output.glob("logs/node-*.log"))
+
+
 def test_run_ends_when_its_directory_is_moved(long_scenario, long_digests, output):
     with start_run(long_scenario, "--output", output, rate=5) as run:
         run.wait_for_digests(5)
