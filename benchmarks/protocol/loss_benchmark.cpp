@@ -23,6 +23,8 @@ struct LossOptions {
   uint32_t node_count = 64;
   uint32_t agents_per_node = 20;
   uint32_t tick_rate = 30;
+  /// A tenth of the default, to keep the simulation of many nodes short.
+  Tick wide_checkpoint_interval_ticks = 400;
   bool is_verbose = false;
 };
 
@@ -30,7 +32,11 @@ struct LossOptions {
 class LossCluster : public SimulatedCluster {
  public:
   LossCluster(const LossOptions& options, const ReferenceRun& reference)
-      : SimulatedCluster(0, {options.node_count, options.node_count, 2}, options.is_verbose) {
+      : SimulatedCluster(0,
+                         {.node_count = options.node_count,
+                          .host_count = options.node_count,
+                          .wide_checkpoint_interval_ticks = options.wide_checkpoint_interval_ticks},
+                         options.is_verbose) {
     disable_checks();
     // A tick is three compute tasks.
     get_system().timing = {.network = 2ms,
@@ -123,8 +129,9 @@ void measure_churn(const LossOptions& options) {
 }
 
 void measure_loss_of_third(const LossOptions& options) {
-  const Tick wide_tick = CoordinatorConfig().wide_checkpoint_interval_ticks;
-  const auto reference = make_square_run(options.node_count * options.agents_per_node, 2 * wide_tick, 4000);
+  const Tick wide_tick = options.wide_checkpoint_interval_ticks;
+  const auto reference =
+      make_square_run(options.node_count * options.agents_per_node, wide_tick + 60 * options.tick_rate, 50);
   LossCluster cluster(options, *reference);
   cluster.run_until_tick_count(wide_tick + 2 * options.tick_rate);
   const Tick tick_count = cluster.get_tick_count();
@@ -169,6 +176,7 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::Range(2, 1000));
   app.add_option("--rate", options.tick_rate, "Ticks per second that a node can compute")
       ->check(CLI::Range(1, 1000));
+  app.add_option("--interval", options.wide_checkpoint_interval_ticks, "Ticks between wide checkpoints");
   app.add_flag("--verbose", options.is_verbose, "Print the log");
   app.add_subcommand("churn", "The rate while a node fails every 10 s")->callback([&] {
     throng::measure_churn(options);
