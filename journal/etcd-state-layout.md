@@ -24,6 +24,6 @@ another before the nodes had shown the first. A leader now offers or adopts an I
 
 ## Size
 
-`src/runtime/etcd` was expected to shrink, since the nodes now restore whatever etcd loses. It went from 2,074 lines to 2,164. What could still go keeps a single old, copied or damaged
+`src/runtime/etcd` was expected to shrink, since the nodes now restore whatever etcd loses. It went from 2,084 lines to 2,164. What could still go keeps a single old, copied or damaged
 member from losing writes or the quorum: the barrier write, the trial start, the monitor and the checksums. Without them each such fault would become a loss of etcd, and an unconfirmed
 status while two hosts are down. They stay.

@@ -47,4 +47,6 @@ etcd; so the last 4,096 expired IDs travel with the list of drains. An older one
   were still waiting for its adoption, and the leader denied their run. They are now expected from the adoption on, and nothing is denied before it.
 - Without any wait, the first returning holder of a lost run had it listed and loaded at once, and reads were refused for 3 s until an audit found the other holders.
   A listing now starts 1.2 s after the last new node that came before it.
+- The flag was first cleared once the nodes had reported. In seed 3909 both holders of a lost run stopped between their report and its listing, and the status was confirmed without it.
+  The nodes must now still answer when the flag is cleared.
 - The simulator allowed any confirmed status to lack a run after a loss of etcd. It now allows that only after disks were damaged, or within a lease of the loss.

@@ -111,6 +111,19 @@ SIMULATION_TEST(UnlistedRunsTest, NoStatusIsConfirmedWhileAllNodesThatStoredACha
   }
 }
 
+SIMULATION_TEST(UnlistedRunsTest, NoStatusIsConfirmedIfTheHoldersOfALostRunStopAfterTheirReport) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  cluster.forget_run(kRun);
+  block_listing(cluster, kRun);
+  restore_metadata(cluster, {});
+  for (Server& node : cluster.get_nodes()) cluster.stop_server(node);
+  cluster.get_system().is_metadata_call_lost = nullptr;
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.get_status().is_confirmed);
+  EXPECT_THAT(cluster.get_status().awaited_nodes, ElementsAre(0, 1));
+}
+
 SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownWhileItsDrainingHoldersAreDown) {
   TestCluster cluster({4, 4, 1});
   const auto reference = make_short_run(0);

@@ -300,7 +300,7 @@ bool RunQueue::has_merged_all_nodes() const {
                                : archive.get_error().empty() && !archive.get_source().get_blocker();
   };
   const NodeRegistry& registry = sweeper_.get_registry();
-  return !sweeper_.is_pending() && !registry.may_span_two_hosts(registry.list_silent_nodes()) &&
+  return !sweeper_.is_pending() && !registry.may_span_two_hosts(registry.list_absent_nodes()) &&
          std::ranges::none_of(archives_, may_lack_ticks);
 }
 
@@ -351,7 +351,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
   if (status.has_lease) status.drained_nodes = drains_.list_drained_nodes();
   if (run_table_.may_lack_writes()) {
     status.is_confirmed = false;
-    const std::set<NodeId> nodes = sweeper_.get_registry().list_silent_nodes();
+    const std::set<NodeId> nodes = sweeper_.get_registry().list_absent_nodes();
     if (sweeper_.get_registry().may_span_two_hosts(nodes))
       status.awaited_nodes.assign(nodes.begin(), nodes.end());
   }
