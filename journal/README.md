@@ -23,11 +23,14 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [control-path](control-path.md) | The structure of the control path, and what its tests reach |
 | [coordinator-load](coordinator-load.md) | The leader's load at 1,000 nodes |
 | [delta-format](delta-format.md) | Delta format |
+| [distributed-routes](distributed-routes.md) | Each destination is solved on one node |
 | [doors](doors.md) | Doors beside the mesh |
 | [etcd-membership](etcd-membership.md) | When an etcd member is replaced |
+| [etcd-state-layout](etcd-state-layout.md) | A small leader key that fences one key per run |
 | [exit-capacity](exit-capacity.md) | Exits with a capacity |
 | [exit-openings](exit-openings.md) | The capacity of a doorway at an exit |
 | [failed-fsync](failed-fsync.md) | Frames whose fsync failed |
+| [fast-commits](fast-commits.md) | Commits at 1,000 ticks per second |
 | [first-release-scaling](first-release-scaling.md) | Scaling of the first release |
 | [fork-references](fork-references.md) | Holders keep references to forks |
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
@@ -44,6 +47,7 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [lost-responses](lost-responses.md) | Responses on stale streams |
 | [map-floors](map-floors.md) | Floors, capacities and exits from OpenStreetMap |
 | [mesh](mesh.md) | The mesh |
+| [metro](metro.md) | The benchmark metro |
 | [model-version](model-version.md) | The model version |
 | [monaco-study](monaco-study.md) | A closure study of Monaco |
 | [origins](origins.md) | People who wait indoors |
@@ -59,9 +63,13 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [replay-deltas](replay-deltas.md) | State deltas or replay |
 | [retention](retention.md) | Retention |
 | [road-network](road-network.md) | A road network of continuous lanes |
+| [rounds-on-machines](rounds-on-machines.md) | Rounds and divided searches on 64 machines |
+| [rounds](rounds.md) | Rounds: one exchange per k ticks |
 | [route-choice](route-choice.md) | Pedestrian route choice by queues |
 | [routing](routing.md) | Pedestrian routing |
+| [run-exclusions](run-exclusions.md) | Faults of a node, exclusions of a run, and a memory budget |
 | [run-inputs](run-inputs.md) | Where a run's inputs live, and how they are deleted |
+| [run-transfer](run-transfer.md) | Download and upload |
 | [scale-out](scale-out.md) | Scaling out to 1,000 nodes |
 | [sidewalks](sidewalks.md) | Sidewalks |
 | [slow-nodes](slow-nodes.md) | Slow links and disks |
@@ -69,10 +77,15 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [step-kernel](step-kernel.md) | The step kernel |
 | [study-verdict](study-verdict.md) | The verdict and the ranking of a study |
 | [subsystems](subsystems.md) | Extension points of the model and of the scenario parser |
+| [thin-crowds](thin-crowds.md) | Thin crowds and people who wait |
+| [thinned-ticks](thinned-ticks.md) | Recomputing thinned ticks |
 | [transport](transport.md) | Sockets, etcd and access around the protocol |
 | [vehicle-crossings](vehicle-crossings.md) | Crossings with one decision per second |
 | [vehicle-detours](vehicle-detours.md) | Walking round a standing vehicle |
 | [vehicle-driving](vehicle-driving.md) | The driving rules: one decision per second, grants and parking |
+| [vehicle-motion](vehicle-motion.md) | Cheap cars: linear motion between decisions |
 | [vehicle-route-detours](vehicle-route-detours.md) | Vehicle routes: hysteresis and a limit on detours |
+| [vehicle-route-search](vehicle-route-search.md) | Vehicle routes: a hierarchy for many destinations, buckets for a few |
 | [vehicle-routes](vehicle-routes.md) | Vehicles: capacities, route choice and exits |
 | [vehicles](vehicles.md) | Vehicles: junctions, gridlock and crossings |
+| [waits-and-expected-nodes](waits-and-expected-nodes.md) | Waits that name their nodes, and the nodes that a leader expects |
