@@ -51,6 +51,12 @@ It chose too long rounds for dense crowds, for three reasons.
   A sample now also records the number of owners that the bound left.
 - The whole gain on a fast network is under 10%, so the threshold is now 3%.
 
+On 64 real machines with 25% steal, the first estimator kept k = 5 in a city of 650,000, where k = 1, 2 and 5 were equally fast and the nodes 70% idle. The bound on halo steps
+left 20 to 45 owners, and a severe imbalance caused a new map every few ticks. Two further changes follow from that, and are tested only in unit tests and the simulator:
+
+- The wait beyond three round trips now counts in the comparison of rounds. Discarding it credited every longer round with a gain that its own measurement denied.
+- Maps are at least 3 (k - 1) ticks apart. A map that ends before its first whole round yields no figures for a revision.
+
 An earlier rule for fine partitions forbade a round if any one range exceeded the bound. A nearly empty range beside a crowd then set k = 1 for all, so it uses the sum.
 
 ## Not built

@@ -30,6 +30,8 @@ constexpr uint64_t kInitialSpawnPointBudget = 4'000'000;
 /// that grows with their size, unless the imbalance is severe. A map also adds an exchange.
 constexpr Tick kMinMapIntervalReports = 2;
 constexpr Tick kMinMapIntervalRounds = 4;
+/// Even then, the nodes must complete a round under a map, or they report nothing about their halos.
+constexpr Tick kSevereMapIntervalRounds = 3;
 constexpr size_t kRegionsPerIntervalReport = 750;
 constexpr double kSevereImbalance = 1.5;
 /// The imbalance is a maximum over noisy speeds, so its usual value grows with the node count.
@@ -300,8 +302,9 @@ RegionMapPointer Planner::plan_next_map(std::span<const PlannerNode> nodes, Tick
   const bool has_new_rounds = state.update_rounds(tick, delay_ticks, timing);
   const Tick interval_ticks = state.get_map_interval();
   state.forecast_ticks = delay_ticks + interval_ticks / 2;
+  const Tick severe_interval_ticks = kSevereMapIntervalRounds * (state.map->get_intervals().round_ticks - 1);
   if (!is_urgent && !has_new_rounds && tick < state.map_tick + interval_ticks &&
-      !state.is_severely_imbalanced())
+      (tick < state.map_tick + severe_interval_ticks || !state.is_severely_imbalanced()))
     return nullptr;
   const bool has_new_tree = state.has_all_loads() && state.update_tree(tick, is_forced);
   const bool has_new_owners = state.update_owners();

@@ -39,6 +39,8 @@ constexpr double kMaxOwnerCount = 1e6;
 constexpr std::chrono::microseconds kFirstRevisionDelay = 300ms;
 constexpr std::chrono::microseconds kRevisionInterval = 1s;
 constexpr uint64_t kSampleLifetimeRevisions = 30;
+/// Of the latest revision in RoundSample::latency_ns, so that one stall does not change the round.
+constexpr double kLatestLatencyWeight = 0.3;
 constexpr std::chrono::microseconds kReportInterval = 100ms;
 constexpr std::array<Tick, 6> kReportTickCounts = {kMinReportIntervalTicks, 10, 20, 50, 100, 200};
 
@@ -89,6 +91,8 @@ class RoundPlanner::Estimator {
   struct RoundTerms {
     /// The time per tick that does not depend on the entities.
     double fixed_cost = 0;
+    /// The measured wait per tick beyond what round trips explain. Fewer owners need not avoid it.
+    double other_wait_cost = 0;
     /// Corrects RangeLoad::count_halo_steps.
     double halo_scale = 1;
     double owner_limit = HUGE_VAL;
@@ -213,8 +217,12 @@ void RoundPlanner::calibrate_estimator(size_t node_count, const RunTiming& timin
   const auto owner_count = static_cast<double>(estimator.ranges.size());
   const bool is_limited = kMinGainRatio * owner_count < std::min<double>(max_owner_count_, node_count);
   if (has_exchange) {
-    samples_[intervals_.round_ticks] = {round_ticks * idle_time_ns, border_factor_,
-                                        is_limited ? owner_count : HUGE_VAL, revision_count_};
+    double latency_ns = round_ticks * idle_time_ns;
+    const auto last = samples_.find(intervals_.round_ticks);
+    if (last != samples_.end() && last->second.revision + 1 == revision_count_)
+      latency_ns = std::lerp(last->second.latency_ns, latency_ns, kLatestLatencyWeight);
+    samples_[intervals_.round_ticks] = {latency_ns, border_factor_, is_limited ? owner_count : HUGE_VAL,
+                                        revision_count_};
   }
   std::erase_if(samples_, [&](const auto& entry) {
     return entry.second.revision + kSampleLifetimeRevisions < revision_count_;
@@ -226,6 +234,7 @@ void RoundPlanner::calibrate_estimator(size_t node_count, const RunTiming& timin
     if (sample == samples_.end()) sample = samples_.find(intervals_.round_ticks);
     if (sample != samples_.end()) {
       latency_ns = std::min(latency_ns, sample->second.latency_ns);
+      terms.other_wait_cost = (sample->second.latency_ns - latency_ns) / sample->first / ns_per_cost;
       if (border_factor_ > 0) terms.halo_scale = std::max(1.0, sample->second.border_factor / border_factor_);
       // The least range is proportional to the square of the halo's depth, but ghosts limit it too.
       const double depth_ratio = std::max(sample->first - 1.0, 2.0) / std::max(tick_count - 1.0, 2.0);
@@ -265,9 +274,12 @@ bool RoundPlanner::update_choices(const NodeTable& nodes, Tick tick, Tick delay_
   };
 
   const Tick previous_round_ticks = intervals_.round_ticks;
-  const double best_time = estimate_tick(std::ranges::min(kRoundTickCounts, {}, estimate_tick));
+  const auto estimate_with_waits = [&](Tick round_ticks) {
+    return estimate_tick(round_ticks) + estimator->terms.at(round_ticks).other_wait_cost;
+  };
+  const double best_time = estimate_with_waits(std::ranges::min(kRoundTickCounts, {}, estimate_with_waits));
   const auto is_near_best = [&](Tick round_ticks) {
-    return estimate_tick(round_ticks) <= kMinRoundGainRatio * best_time;
+    return estimate_with_waits(round_ticks) <= kMinRoundGainRatio * best_time;
   };
   if (options_.round_ticks == 0 && !is_near_best(previous_round_ticks))
     intervals_.round_ticks = *std::ranges::find_if(kRoundTickCounts, is_near_best);

@@ -21,6 +21,8 @@ class RoundPlannerTest : public testing::Test {
     double border_factor = 0;
     std::chrono::microseconds round_trip_time = 2500us;
     uint32_t node_count = 64;
+    /// Replaces the exchange's latency by a wait per tick that no round shortens.
+    std::optional<std::chrono::microseconds> constant_wait;
   };
 
   static constexpr double kAgentCost = 250;
@@ -53,7 +55,8 @@ class RoundPlannerTest : public testing::Test {
                              .halo_pedestrian_count = static_cast<uint64_t>(halo_count)});
       }
       tick_duration_ = std::chrono::microseconds(std::llround(1.3 * busy_us)) +
-                       (owner_count > 1 ? 3 : 0) * workload.round_trip_time / intervals.round_ticks;
+                       workload.constant_wait.value_or((owner_count > 1 ? 3 : 0) * workload.round_trip_time /
+                                                       intervals.round_ticks);
       change_count += planner_.update_choices(nodes, tick_, 50, {workload.round_trip_time, tick_duration_});
     }
     return change_count;
@@ -87,6 +90,13 @@ TEST_F(RoundPlannerTest, LargeRangesOnAFastNetworkExchangeInEveryTick) {
   EXPECT_EQ(run_revisions({.agent_count = 5e6, .border_factor = 22, .round_trip_time = 100us}), 0);
   EXPECT_EQ(get_round_ticks(), 1);
   EXPECT_EQ(planner_.get_intervals().report_ticks, kMinReportIntervalTicks);
+}
+
+TEST_F(RoundPlannerTest, ALongRoundThatIsMeasuredToGainNothingIsGivenUp) {
+  const Workload workload = {.agent_count = 5e6, .border_factor = 22, .constant_wait = 20ms};
+  EXPECT_GT(run_revisions(workload, 8), 0);
+  EXPECT_LE(get_round_ticks(), 2);
+  EXPECT_EQ(run_revisions(workload), 0);
 }
 
 TEST_F(RoundPlannerTest, TheOwnersFollowThePopulationDownToOneAndBack) {
