@@ -20,13 +20,15 @@ class StepWorkspace {
     return *static_cast<typename Type::Buffers*>(buffers.get());
   }
 
-  // The pedestrians' first phase sets these two, because it reads every entity anyway. All indices ascend.
+  // The pedestrians' first phase sets these, because it reads every entity anyway. All indices ascend.
 
   /// The indices of the owned entities, except pedestrians and the spawn points of pedestrians that are not
   /// due.
   ByEntityClass<std::span<const uint32_t>> class_indices;
   /// The indices of the wide entities, in the concatenation of the owned ones and the halo.
   std::span<const uint32_t> wide_indices;
+  /// Those of them that are no pedestrians.
+  std::span<const uint32_t> traffic_indices;
 
  private:
   BySubsystem<std::shared_ptr<void>> buffers_;

@@ -69,6 +69,7 @@ void PedestrianSubsystem::prepare_step(const StepCall& call) const {
       {*rules_.world, grid_tables_, rules_.definition.seed, call.tick, call.owned, output.next, call.halo});
   std::ranges::copy(grid.get_class_indices(), call.workspace.class_indices.begin());
   call.workspace.wide_indices = grid.get_wide_sources();
+  call.workspace.traffic_indices = grid.get_traffic_sources();
 }
 
 void PedestrianSubsystem::step_entities(const StepCall& call) const {

@@ -63,10 +63,9 @@ struct VehicleStep::State {
   template <typename Predicate>
   void decode_vehicles(const Predicate& predicate) {
     vehicles.clear();
-    for (const uint32_t index : wide_indices) {
+    for (const uint32_t index : traffic_indices) {
       const Entity& entity = index < owned.size() ? owned[index] : halo[index - owned.size()];
-      if (entity.get_kind() != EntityKind::kPedestrian && predicate(entity))
-        tables->codec.append_vehicles(entity, tick, vehicles);
+      if (predicate(entity)) tables->codec.append_vehicles(entity, tick, vehicles);
     }
   }
 
@@ -83,7 +82,7 @@ struct VehicleStep::State {
   Tick tick = 0;
   std::span<const Entity> owned;
   std::span<const Entity> halo;
-  std::span<const uint32_t> wide_indices;
+  std::span<const uint32_t> traffic_indices;
   std::vector<Vehicle> vehicles;
   Crossings crossings;
   bool has_crossings = false;
@@ -101,7 +100,7 @@ void VehicleStep::load_entities(const VehicleRules& rules, const StepCall& call)
   state.tick = call.tick;
   state.owned = call.owned;
   state.halo = call.halo;
-  state.wide_indices = call.workspace.wide_indices;
+  state.traffic_indices = call.workspace.traffic_indices;
   state.has_crossings = false;
   state.decode_vehicles([](const Entity& entity) { return entity.stall >= kRetreatStallSeconds; });
   state.has_retreat = std::ranges::any_of(

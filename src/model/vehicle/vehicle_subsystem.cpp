@@ -34,7 +34,7 @@ void VehicleSubsystem::prepare_step(const StepCall& call) const {
   // Vehicles read pedestrians only at a decision.
   if (!is_decision_tick(call.tick + 1)) return;
   const std::span<const Entity> owned = call.owned;
-  for (const uint32_t index : call.workspace.wide_indices) {
+  for (const uint32_t index : call.workspace.traffic_indices) {
     const Entity& entity = index < owned.size() ? owned[index] : call.halo[index - owned.size()];
     if (is_vehicle_or_its_spawn_point(entity)) call.output.vehicle_positions.push_back(entity.position);
   }

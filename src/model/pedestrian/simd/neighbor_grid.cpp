@@ -8,6 +8,7 @@
 // foreach_target.h must precede the per-target headers.
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <numeric>
 
 #include "model/model.h"
@@ -18,7 +19,8 @@ HWY_BEFORE_NAMESPACE();
 namespace throng::HWY_NAMESPACE {
 namespace {
 
-constexpr int kMaxDigitBits = 12;
+/// A pass of the sort may always have this many bits, and more if it has many elements.
+constexpr int kDigitBits = 12;
 /// The narrowest column; the order of a row determines how compact the parts of its blocks are.
 constexpr int kMinColumnBits = 6;
 constexpr int kMaxColumnBits = std::countr_zero<uint32_t>(NeighborGrid::kColumnWidthMm);
@@ -54,7 +56,11 @@ HWY_INLINE I32 compute_rows(I32 y) {
 class EntityReader {
  public:
   HWY_INLINE EntityReader(const GridInput& input, GridData& data)
-      : input_(input), data_(data), slotted_(data.get_unsorted_sources()), wide_(data.wide_sources) {}
+      : input_(input),
+        data_(data),
+        slotted_(data.get_unsorted_sources()),
+        wide_(data.wide_sources),
+        traffic_(data.traffic_sources) {}
 
   /// Contains all entities that get a slot; its corners are reversed if there is none.
   Box2 read_entities() {
@@ -62,6 +68,7 @@ class EntityReader {
     bounds_ = bounds_.get_grown(kInteractionRangeMm);
     read_span<false>(input_.halo, input_.halo.data(), input_.owned.size());
     data_.wide_count = wide_.get_indices().size();
+    data_.traffic_count = traffic_.get_indices().size();
     return bounds_;
   }
 
@@ -108,12 +115,14 @@ class EntityReader {
       prefetch_part(chunk.entities + index + kChunkSize);
       const auto get_entity = [first = chunk.padded_entities + index](size_t lane) { return first + lane; };
       const StatusLanes status = load_status_lanes(get_entity);
-      wide_.append_lanes(
-          set_i32(static_cast<int32_t>(chunk.first_source + index)),
-          hn::And(status.test_flags(Entity::kWideFlag), hn::FirstN(kI32, chunk.count - index)));
       const I32 kinds = hn::And(hn::ShiftRight<24>(status.bytes), set_i32(Entity::kKindMask));
-      others |= uint64_t{get_lane_set(kI32, kinds != set_i32(static_cast<int>(EntityKind::kPedestrian)))}
-                << index;
+      const Mask32 is_other = kinds != set_i32(static_cast<int>(EntityKind::kPedestrian));
+      const Mask32 is_wide =
+          hn::And(status.test_flags(Entity::kWideFlag), hn::FirstN(kI32, chunk.count - index));
+      const I32 first_source = set_i32(static_cast<int32_t>(chunk.first_source + index));
+      wide_.append_lanes(first_source, is_wide);
+      traffic_.append_lanes(first_source, hn::And(is_wide, is_other));
+      others |= uint64_t{get_lane_set(kI32, is_other)} << index;
       const LaneSet early_lanes =
           get_lane_set(kI32, kinds == set_i32(static_cast<int>(EntityKind::kPedestrianSpawnPoint))) &
           get_lane_set(kU32, hn::BitCast(kU32, status.timer) > hn::Set(kU32, input_.tick + 1));
@@ -292,6 +301,7 @@ class EntityReader {
   GridData& data_;
   IndexListWriter slotted_;
   IndexListWriter wide_;
+  IndexListWriter traffic_;
   const uint64_t rank_key_ = draw_random_bits(input_.seed, 0, kRankPurpose, input_.tick >> 10);
   Box2 bounds_;
   /// Of the current chunk.
@@ -307,7 +317,10 @@ class EntityReader {
 HWY_NOINLINE void sort_sources(GridData& data, std::span<const uint32_t> sources, size_t source_count,
                                const int32_t* keys, uint32_t max_key) {
   const int key_bits = static_cast<int>(std::bit_width(max_key | 1));
-  const int pass_count = (key_bits + kMaxDigitBits - 1) / kMaxDigitBits;
+  // A bucket costs about a quarter of what an element does.
+  const int max_digit_bits = std::clamp(static_cast<int>(std::bit_width(sources.size())) + 1, kDigitBits,
+                                        std::numeric_limits<uint16_t>::digits);
+  const int pass_count = (key_bits + max_digit_bits - 1) / max_digit_bits;
   const int digit_bits = (key_bits + pass_count - 1) / pass_count;
   const uint32_t digit_mask = (1U << digit_bits) - 1;
   uint16_t* const digits = data.digits.data();
@@ -332,7 +345,7 @@ void sort_entities(GridData& data, size_t slot_count, size_t source_count, const
   // As fine as possible, with no more columns than entities or than one pass sorts.
   const uint32_t width_mm = bounds.max.x - bounds.min.x + NeighborGrid::kColumnWidthMm;
   const int column_bits = data.column_bits =
-      std::clamp<int>(std::bit_width(width_mm / std::clamp<uint32_t>(slot_count, 1U, 1U << kMaxDigitBits)),
+      std::clamp<int>(std::bit_width(width_mm / std::clamp<uint32_t>(slot_count, 1U, 1U << kDigitBits)),
                       kMinColumnBits, kMaxColumnBits);
   const int32_t first_column = bounds.min.x >> column_bits;
   const uint32_t max_column = (bounds.max.x >> column_bits) - first_column;
@@ -349,7 +362,7 @@ void sort_entities(GridData& data, size_t slot_count, size_t source_count, const
         static_cast<int32_t>(surface_keys[source] * rows_per_surface + row_keys[source] - first_row);
   }
   // A second pass overwrites the column keys, so there must be no third.
-  static_assert(2 * int64_t{NeighborGrid::kRowOffsetMm} >> kMinColumnBits < 1 << 2 * kMaxDigitBits);
+  static_assert(2 * int64_t{NeighborGrid::kRowOffsetMm} >> kMinColumnBits < 1 << 2 * kDigitBits);
   sort_sources(data, {reinterpret_cast<const uint32_t*>(data.get_unsorted_sources().data()), slot_count},
                source_count, column_keys, max_column);
   sort_sources(data, {data.sources.data(), slot_count}, source_count, row_keys,
@@ -449,7 +462,7 @@ void NeighborGrid::load_entities(const GridInput& input) {
   if (const size_t capacity = owned_.size() + halo_.size() + kPaddingCount; data.x.size() < capacity) {
     const auto resize_arrays = [&](auto&... arrays) { (arrays.resize(capacity), ...); };
     resize_arrays(data.digits, data.sources, data.next_sources, data.x, data.y, data.wrapped_positions,
-                  data.motions, data.bodies, data.activities, data.wide_sources);
+                  data.motions, data.bodies, data.activities, data.wide_sources, data.traffic_sources);
     data.records.resize(4 * capacity);
   }
   HWY_DYNAMIC_DISPATCH(build_grid)(input, data);

@@ -88,13 +88,15 @@ struct GridData {
   uint32_t trapped_count = 0;
   uint32_t inactive_count = 0;
   size_t wide_count = 0;
+  size_t traffic_count = 0;
 
   // The arrays below only grow. By source: four words per entity, and a digit of a sort key.
   AlignedVector<int32_t> records;
   AlignedVector<uint16_t> digits;
   AlignedVector<uint32_t> bucket_offsets;
-  /// Its first `wide_count` elements are valid.
+  /// Their first `wide_count` and `traffic_count` elements are valid.
   AlignedVector<int32_t> wide_sources;
+  AlignedVector<int32_t> traffic_sources;
 
   // By slot.
   AlignedVector<uint32_t> sources;
@@ -165,6 +167,10 @@ class NeighborGrid {
   /// The sources of the entities of both spans with Entity::kWideFlag, ascending.
   std::span<const uint32_t> get_wide_sources() const {
     return {reinterpret_cast<const uint32_t*>(data_.wide_sources.data()), data_.wide_count};
+  }
+  /// Those of them that are no pedestrians.
+  std::span<const uint32_t> get_traffic_sources() const {
+    return {reinterpret_cast<const uint32_t*>(data_.traffic_sources.data()), data_.traffic_count};
   }
   uint32_t get_owned_pedestrian_count() const { return data_.owned_pedestrian_count; }
   /// Of the owned spawn points of pedestrians that are not due.
