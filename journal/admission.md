@@ -63,7 +63,7 @@ round a long border would cost flow; it was not built.
 ## What remains
 
 - The row still takes 1 to 4 s more. Its far leaves are idle until the first people have walked there, whereas one opening sends its tokens to the crowd.
-- The counters round an exit of 9 by 8 m can still release 5 persons above the limit within one interval. From 25% to 85% of a queue the flow is within 3%.
+- The counters round an exit of 9 by 8 m can still release 5 to 7 persons above the limit within one interval. From 25% to 85% of a queue the flow is within 3%.
 
 ## Cost
 

@@ -30,4 +30,4 @@ Nobody starts in a lane. Porto Alegre with 812,000 residents who have not starte
 | Group with `start_delay` | 112 ms | 115 kB |
 | Origins | 5.2 ms | 7 kB |
 
-No function takes more than a tenth of the rest: it is the copying, hashing and sorting that every entity costs.
+No function takes more than a tenth of the rest: it is the copying, hashing and sorting that every entity costs. [thin-crowds.md](thin-crowds.md) removed the sorting.

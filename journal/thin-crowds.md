@@ -23,6 +23,9 @@ Xeon with AVX-512 under a load average of 60 to 130 on 32 cores. That makes all 
 | Both only if nobody deflects it, and never past a crossing | Porto Alegre, tick 15,000 | 519, about 545 | Change |
 | The queue ahead of a limit is searched by row, first in a small square, and its state is loaded in vector code | Metro, tick 25,000 | 307, 290 | Equal |
 | Lists by entity class; only pedestrians are sorted | Porto Alegre, tick 15,000; city | 597, 592; 308, 307 | Equal |
+| A list of the traffic, and sort digits of up to 16 bits for large grids | Monaco, all waiting; Monaco, tick 8,000; city | 75, 72; 613, 603; 293, 290 | Equal |
+
+Mixed blocks gain nothing in the dense city: 274 ns with them, and 273 without.
 
 **The records of the cells are built on first use,** and are not in the world file. A node then holds only those of its own area, and the compiler, the transfer
 of the world and its validation do not grow. Building them was 0.3% of the profile of the first 600 ticks of a process in Porto Alegre.
@@ -31,6 +34,17 @@ of the world and its validation do not grow. Building them was 0.3% of the profi
 person who waits outdoors. A spawn point that is not due is counted in vector code, and no rule visits it.
 
 `StepWork::get_cost` scales the measured ratios to its older terms: 40 for a skipped pedestrian, 15 for a skipped spawn point, and 100 more for one in a mixed block. They were not fitted.
+
+## Against the targets
+
+[docs/performance.md](../docs/performance.md#real-maps-and-people-who-wait) has the whole runs. Against eac698f, the targets were 1.5 times less CPU time in Monaco, 2.5 in Porto Alegre,
+no more in the dense city, and 10 for a person who waits. Only the last is met, and only indoors.
+
+The first 4,000 ticks of Monaco and 6,000 of Porto Alegre gave 1.43 and 2.3, which overstated the whole runs. The rest is flat: in Porto Alegre the filling of mixed blocks takes 12%,
+the sidewalk search and its queries about 23%, and no other function 4%. A search that is stored per node and destination, instead of repeated by each walker, is the
+next step. It changes results, and needs a new argument that nobody circles. A person who waits outdoors now costs the passes over every entity: grid, sort, copies, digest and delta.
+
+The closure sweep has two layouts above 1.1 for the last person, where it had none. That is chance of its three seeds: over 24, the two have 1.129 and 1.081, and had 1.124 and 1.075 before these changes.
 
 ## Failures and wrong guesses
 
