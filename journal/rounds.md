@@ -46,7 +46,7 @@ The first estimator took the cost of an exchange as three round trips, limited t
 It chose too long rounds for dense crowds, for three reasons.
 
 - Idle time also comes from imbalance and from idle threads. Multiplied by k, it always reached the limit of three round trips, so a long round confirmed itself.
-  The estimator now takes the idle time of the busiest nodes, and keeps one sample per k, so a round that was tried and gained nothing is not tried again for 30 revisions.
+  The estimator, whose revised form has not been timed on an idle machine, now takes the idle time of the busiest nodes, and keeps one sample per k, so a round that was tried and gained nothing is not tried again for 30 revisions.
 - The bound on halo steps idles nodes: in a metro of 100,000 at k = 10, one node's queue at a border idled 5 of 8. The remaining large ranges then looked cheap.
   A sample now also records the number of owners that the bound left.
 - The whole gain on a fast network is under 10%, so the threshold is now 3%.
