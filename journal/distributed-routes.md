@@ -8,17 +8,17 @@ interchange and 49% in the city, and searches for passages in the interchange's 
 ## Results
 
 `throng run` on an idle 32-core AMD EPYC, as 64 nodes of one thread and as 2 of 16. The interchange of 5 million runs 450 ticks, with a stair closed at tick 380. The city is that of
-30 million with a twentieth of its pedestrians, for 800 ticks. Each figure is one run; the final digests were equal on 2 and 64 nodes, and no step searched for lack of a slice.
+30 million with a twentieth of its pedestrians, for 800 ticks. Each figure is one run; the final digests were equal on 2 and 64 nodes and in the reference run, and no step searched for lack of a slice.
 
-| | c2717cf0, before | 83818377 |
-| --- | --- | --- |
-| Interchange: ns per agent-step on 64 and 2 nodes | 904 and 475; 783 and 500 | 624 and 443; 579 and 381 |
-| Their ratio | 1.90; 1.57 | 1.41; 1.52 |
-| The two commit gaps at the closure on 64 nodes, s; a tick takes about 0.07 | 1.06 and 1.37; 0.88 and 0.86 | 0.07 and 0.11; 0.07 and 0.10 |
-| City: ns per agent-step on 64 and 2 nodes | 977 and 365 | 692 and 382 |
-| Their ratio | 2.68 | 1.81 |
-| Share of the threads for tables and searches on 64 nodes: interchange, city | 22%, 53% | 27%, 19% |
-| Toll period, s: interchange, city | 75, 60 | 15, 10 |
+| | c2717cf0, before | 83818377 | With the links of added patches omitted (below) |
+| --- | --- | --- | --- |
+| Interchange: ns per agent-step on 64 and 2 nodes | 904 and 475; 783 and 500; 857 and 453 | 624 and 443; 579 and 381 | 599 and 397; 632 and 414 |
+| Their ratio | 1.90; 1.57; 1.89 | 1.41; 1.52 | 1.51; 1.53 |
+| The longer commit gap at the closure on 64 nodes, s; a tick takes about 0.07 | 1.37; 0.88; 1.02 | 0.11; 0.10 | 0.11; 0.16 |
+| City: ns per agent-step on 64 and 2 nodes | 977 and 365; 953 and 349 | 692 and 382 | 696 and 410 |
+| Their ratio | 2.68; 2.73 | 1.81 | 1.70 |
+| Share of the threads for tables and searches on 64 nodes: interchange, city | 22 to 24%, 51 to 53% | 27%, 19% | 26%, 17% |
+| Toll period, s: interchange, city | 75, 60 | 15, 10 | 15, 10 |
 
 After the change, the sweep of `benchmarks/route_choice_sweep.py` still has a greatest ratio of 1.081, and the verification suite passes the same 74 of 76 checks.
 
@@ -51,13 +51,13 @@ The first slices cost 5.1 ms each, against 14 ms for a search, so 64 nodes gaine
 | A margin of 70 m; next anchors from one pass over the graph; lengths in control bytes | 22,000 | 7,700 | 0.8 | 0.7 |
 
 Patches of 100 m make a slice several times larger than its square, and routes in an open hall merge late. The margin is now 30 m beyond the halo. When regions moved, the few added
-patches first came with the links across their inner border too; a request now names the patches that the node has.
+patches first came with the links across their inner border too; a request now names the patches that the node has. That was expected to halve the cost of slices, and saved only 1 to 2% of the CPU time, which is within the noise.
 
 An area's share of the world was first its share of the bounding box. The city's box is 30 km wide and mostly empty, which made the work ten times too small; it is now a share of the cells.
 
 ## The start
 
-`throng check` of the metropolis of 2 million takes 4.2 s, and 0.9 s with its cached world, on a shared machine.
+On the same machine, `throng check` of the full city took 5.1 s. It takes 4.1 s with roads and routes compiled concurrently, and 1.4 s with its cached world: 1 s of CPU time instead of 22.
 
 The cache's key is computed from the bytes that the parser has read, so the scenario is always parsed. A list of files and hashes would save that, but a file could change between
 the check and its use. The program's own bytes and its libraries stand for the compiler's version, since GEOS and METIS decide results too.
@@ -65,6 +65,7 @@ the check and its use. The program's own bytes and its libraries stand for the c
 ## What remains
 
 - Extracting, sending and decoding slices is the largest cost that grows with the nodes in the interchange. Links for only the routes that start in a node's own rooms should remove most of them.
+- Commit gaps of 0.4 to 0.7 s remain in the interchange on 64 nodes, near the ticks at which the tolls change. The likely cause, not traced, is that the slices for them are computed on the same cores.
 - An area is a box, so a node in the interchange gets every destination on every floor.
 - A destination with exits everywhere, such as the metropolis's nearest shelter, is one search of the whole world, and sets the toll period: about 45 s at 30 million (estimate). It could be divided by area.
 - Each node builds the layouts of the patches that it steps, again when regions move.
