@@ -20,6 +20,7 @@ struct BenchmarkOptions {
   uint32_t node_count = 1000;
   uint32_t agents_per_node = 40;
   uint32_t tick_rate = 30;
+  Tick tick_count = 100;
   uint32_t network_us = 2000;
   uint32_t disk_ms = 4;
   Tick round_ticks = 1;
@@ -64,6 +65,7 @@ void measure_steady_state(SimulatedCluster& cluster, Tick tick_count) {
              100 * std::chrono::duration<double>(leader.process->get_real_loop_time() - leader_time).count() /
                  seconds,
              100 * (sum_node_loop_time() - node_time).count() / seconds / cluster.get_nodes().size());
+  std::fflush(stdout);
 }
 
 void measure_commit_gap(SimulatedCluster& cluster, const char* name,
@@ -89,9 +91,10 @@ void measure_commit_gap(SimulatedCluster& cluster, const char* name,
 }
 
 void run_benchmark(const BenchmarkOptions& options) {
-  const auto [node_count, agents_per_node, tick_rate, network_us, disk_ms, round_ticks, is_verbose] = options;
+  const auto [node_count, agents_per_node, tick_rate, tick_count, network_us, disk_ms, round_ticks,
+              is_verbose] = options;
   const uint32_t agent_count = node_count * agents_per_node;
-  const Tick last_tick = 1000 + 5 * tick_rate;
+  const Tick last_tick = 2 * tick_count + 5 * std::min(tick_rate, 1000U) + 1000;
   // So large that most agents stay until the last tick.
   const double area_per_agent = std::max(8.0, std::pow(0.45 * last_tick, 2) / agent_count);
   const auto reference = make_square_run(agent_count, last_tick, area_per_agent);
@@ -109,8 +112,8 @@ void run_benchmark(const BenchmarkOptions& options) {
   cluster.submit_run(*reference, reference->make_request(kRun, {.split_threshold = kSplitThreshold,
                                                                 .initial_node_count = node_count,
                                                                 .round_ticks = round_ticks}));
-  cluster.run_until_committed(kRun, tick_rate);
-  measure_steady_state(cluster, std::max(100U, 2 * tick_rate));
+  cluster.run_until_committed(kRun, tick_count);
+  measure_steady_state(cluster, tick_count);
   measure_commit_gap(cluster, "node killed", [&] { cluster.stop_server(cluster.find_busiest_node()); });
   measure_commit_gap(cluster, "node paused", [&] { cluster.find_busiest_node().process->pause_process(); });
   measure_commit_gap(cluster, "leader killed", [&] { cluster.stop_server(*cluster.find_leader()); });
@@ -127,6 +130,8 @@ int main(int argument_count, char** arguments) try {
       ->check(CLI::Range(1, 1000));
   app.add_option("--rate", options.tick_rate, "Ticks per second that a node can compute")
       ->check(CLI::Range(1, 5000));
+  app.add_option("--ticks", options.tick_count, "Ticks to measure, after as many others")
+      ->check(CLI::Range(10, 100000));
   app.add_option("--network-us", options.network_us, "The longest latency of a message");
   app.add_option("--disk-ms", options.disk_ms, "The longest time of a disk operation or a write to etcd");
   app.add_option("--round-ticks", options.round_ticks, "Ticks per exchange")

@@ -34,6 +34,19 @@ SIMULATION_TEST(CommitPathTest, SlowDisksAllow1000TicksPerSecond) {
   EXPECT_GT(cluster.get_checker().get_committed_tick_count(kRun) - start_count, 4000);
 }
 
+SIMULATION_TEST(CommitPathTest, ARecoveryDoesNotRecomputeTheBatchesThatWereInFlight) {
+  FastCluster cluster(60ms);
+  for (const Tick tick_count : {1500, 3000, 4500, 6000, 7500}) {
+    cluster.run_until_committed(kRun, tick_count);
+    const size_t commit_count = cluster.get_commit_times().size();
+    Server& node = cluster.find_busiest_node();
+    cluster.stop_server(node);
+    cluster.run_until_committed(kRun, tick_count + 1000);
+    EXPECT_LT(cluster.get_longest_commit_gap(commit_count), 600ms) << tick_count;
+    cluster.start_server(node);
+  }
+}
+
 SIMULATION_TEST(CommitPathTest, AFastRunRollsBackAtMostSixSeconds) {
   FastCluster cluster(4ms);
   cluster.run_until_committed(kRun, 2500);

@@ -69,6 +69,7 @@ void Committer::request_batch() {
 void Committer::append_batch() {
   if (log_->is_appending() || is_empty(next_batch_)) return;
   has_urgent_tick_ = false;
+  appending_tick_count_ = next_batch_.ticks.size();
   next_batch_.counters = counters_;
   // The batch with the mark of the final tick is the last.
   if (const Tick count = has_final_tick_ ? marked_tick_count_ : get_history().get_committed_tick_count();
@@ -90,6 +91,7 @@ void Committer::append_batch() {
 }
 
 void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time) {
+  appending_tick_count_ = 0;
   if (!batch.commits.empty()) run_table_.raise_marked_tick_count(run_, batch.commits.back().tick + 1);
   if (!batch.ticks.empty()) {
     const Tick tick_count = batch.ticks.back().tick + 1;

@@ -52,6 +52,8 @@ class Committer {
   void add_tick(TickSummary summary, std::optional<Layout> layout, bool is_urgent = true);
   /// Whether added ticks are not in a batch yet.
   bool has_queued_ticks() const { return !next_batch_.ticks.empty(); }
+  /// The added ticks whose batch is not durable yet.
+  size_t count_pending_ticks() const { return next_batch_.ticks.size() + appending_tick_count_; }
   void set_final_tick(Tick tick);
   /// Stores the last commit mark again. One that was found on a disk may never have been fsynced.
   void repeat_last_mark();
@@ -95,6 +97,7 @@ class Committer {
   uint64_t recomputed_batch_count_ = 0;
   bool has_final_tick_ = false;
   bool has_urgent_tick_ = false;
+  size_t appending_tick_count_ = 0;
   int pending_write_count_ = 0;
   std::function<void(const CommitEvent&)> handle_event_ = [](const CommitEvent&) {};
   Throttle batches_;

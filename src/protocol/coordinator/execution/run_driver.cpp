@@ -17,6 +17,9 @@ constexpr Tick kMinSkippedTickCount = 200;
 /// After this many generations in a row without a commit, each further one waits, so that a lasting fault
 /// does not exhaust the generation numbers.
 constexpr int kMaxUndelayedGenerationCount = 10;
+/// A generation waits for the batches of its predecessor if they have more ticks than this. It would
+/// otherwise recompute them after clients have seen them.
+constexpr size_t kMaxPendingTickCount = 16;
 constexpr Duration kGenerationDelay = std::chrono::seconds(1);
 constexpr Duration kFailureRetryDelay = std::chrono::minutes(10);
 
@@ -157,6 +160,7 @@ void RunDriver::choose_goal() {
   if (is_extending_) {
     // After the last tick, only its commit mark may be missing.
     if (is_completed_ && committer_.describe_wait()) return;
+    if (committer_.count_pending_ticks() > kMaxPendingTickCount) return;
     return start_generation(tick_count,
                             is_cancelled_or_failed() ? final_count - 1 : archive_.get_definition().last_tick);
   }
