@@ -17,3 +17,6 @@ fewer ticks, and continuing needs only its committed count. On a cluster the usu
 
 The snapshots that each window adds are 4% more than the periodic ones. The leader checks an upload's sums as it checks those of nodes, but does not decode the
 records: the client's reader has. As with a forged world file, a user who forges consistent records can harm the processes that fork them.
+
+**A bug that the independent check found.** The first version marked a retained frame once, where a node marks each region. Repair copies single regions, so its copies
+lacked the marker and were thinned. The audit of the frames now requires a marker per region.

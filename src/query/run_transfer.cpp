@@ -26,6 +26,14 @@ struct RegionSpan {
 /// By tick.
 using TickRecordMap = std::map<Tick, std::vector<Record>>;
 
+/// Each region needs its own, because repair copies single regions.
+void add_retained_markers(std::vector<Record>& records) {
+  for (size_t index = 0, count = records.size(); index < count; ++index) {
+    if (const RecordHeader header = records[index].header; header.is_state())
+      records.push_back({{header.region, RecordKind::kRetained}});
+  }
+}
+
 class RunCopier {
  public:
   RunCopier(RunReader& source, const TransferStart& start, TransferTarget& target)
@@ -168,7 +176,7 @@ class RunCopier {
     Bytes frames;
     for (auto& [tick, tick_records] : records) {
       if (retention_.interval_ticks != 0 && tick % retention_.interval_ticks == 0)
-        tick_records.push_back({{tick_records.front().header.region, RecordKind::kRetained}});
+        add_retained_markers(tick_records);
       const Epoch epoch = std::prev(std::ranges::upper_bound(layouts, tick, {}, &Layout::first_tick))->epoch;
       append_bytes(frames, encode_frame({start_.run, start_.generation, epoch, tick},
                                         std::exchange(tick_records, {})));

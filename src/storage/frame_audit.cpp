@@ -9,6 +9,11 @@ uint64_t hash_placement(uint64_t region, NodeId owner) {
   return mix_bits(mix_bits(region) + owner + 1);
 }
 
+/// Of the record that exempts a region from thinning.
+uint64_t hash_retained_marker(uint64_t region) {
+  return mix_bits(~region);
+}
+
 }  // namespace
 
 void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
@@ -24,6 +29,8 @@ void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
     for (const DirectoryEntry& entry : entries) {
       if (entry.header.kind == RecordKind::kHistory)
         throw CorruptDataError("a frame of tick {} has a history record", header.tick);
+      if (entry.header.kind == RecordKind::kRetained)
+        sums.placement_hash += hash_retained_marker(entry.header.region);
       if (!entry.header.is_state()) continue;
       sums.placement_hash += hash_placement(entry.header.region, owner);
       sums.entity_count += entry.header.entity_count;
@@ -40,6 +47,7 @@ void FrameAudit::verify_batch(const HistoryBatch& batch) {
     throw CorruptDataError("the history does not continue with the layout of tick {}", first_tick_);
   auto layout = batch.layouts.begin();
   uint64_t placement_hash = 0;
+  uint64_t marker_hash = 0;
   for (const TickSummary& summary : batch.ticks) {
     const Tick tick = first_tick_++;
     if (summary.tick != tick || summary.generation != generation_) {
@@ -47,12 +55,16 @@ void FrameAudit::verify_batch(const HistoryBatch& batch) {
                              summary.generation, tick, generation_);
     }
     if (layout != batch.layouts.end() && layout->first_tick == tick) {
-      placement_hash = 0;
-      for (const RegionPlacement& region : layout++->regions)
+      placement_hash = marker_hash = 0;
+      for (const RegionPlacement& region : layout++->regions) {
         placement_hash += hash_placement(region.key, region.owner);
+        marker_hash += hash_retained_marker(region.key);
+      }
     }
+    const bool is_retained = retention.interval_ticks != 0 && tick % retention.interval_ticks == 0;
     if (retention.has_state(tick) &&
-        sums_[tick] != TickSums{placement_hash, summary.state.entity_count, summary.state.digest})
+        sums_[tick] != TickSums{placement_hash + (is_retained ? marker_hash : 0), summary.state.entity_count,
+                                summary.state.digest})
       throw CorruptDataError("the records of tick {} do not have its regions and its committed digest", tick);
     sums_.erase(tick);
   }
