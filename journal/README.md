@@ -50,6 +50,7 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [metro](metro.md) | The benchmark metro |
 | [model-version](model-version.md) | The model version |
 | [monaco-study](monaco-study.md) | A closure study of Monaco |
+| [notice](notice.md) | Nodes that leave, and surplus copies |
 | [origins](origins.md) | People who wait indoors |
 | [pair-terms](pair-terms.md) | Cheaper pair terms |
 | [pedestrian-rules](pedestrian-rules.md) | Pedestrian rules: door flow, jams and stored bytes |
@@ -89,3 +90,5 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [vehicle-routes](vehicle-routes.md) | Vehicles: capacities, route choice and exits |
 | [vehicles](vehicles.md) | Vehicles: junctions, gridlock and crossings |
 | [waits-and-expected-nodes](waits-and-expected-nodes.md) | Waits that name their nodes, and the nodes that a leader expects |
+| [wide-checkpoints](wide-checkpoints.md) | The loss of a third of the machines, without labels |
+| [zones](zones.md) | Zones |

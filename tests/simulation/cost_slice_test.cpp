@@ -102,6 +102,8 @@ SIMULATION_TEST(CostSliceTest, AnotherNodeReplacesAFailedSolverWithoutATimeout) 
 
 SIMULATION_TEST(CostSliceTest, ANodeSearchesLocallyWhileItCannotReachItsSolver) {
   SharingCluster cluster;
+  // The halo of a longer round makes more nodes peers, and a dead link between peers needs a recovery.
+  cluster.options.round_ticks = 1;
   cluster.start_district_run(130);
   // Nodes follow the curve in the order of their IDs, so these two are in different districts and are no
   // peers.
