@@ -240,27 +240,6 @@ SIMULATION_TEST(SecondStoreTest, ItsProposedIdYieldsToTheIdThatTheNodesHaveTaken
   EXPECT_EQ(read_cluster_state(cluster).cluster_id(), cluster_id);
 }
 
-SIMULATION_TEST(ClusterIdTest, AnEmptyStoreGetsTheProposedIdThatAStoppedNodeHasTaken) {
-  TestCluster cluster({3, 3, 2});
-  cluster.options.ticks_per_second = 10;
-  cluster.start_run(1);
-  cluster.run_for(500ms);
-  ASSERT_EQ(read_cluster_state(cluster).cluster_id(), 0);
-  auto& nodes = cluster.get_nodes();
-  Server& first = *cluster.find_leader();
-  Server& second = cluster.get_coordinators()[first.id == 0 ? 1 : 0];
-  for (Server* const server : {&second, &nodes[1], &nodes[2]}) cluster.stop_server(*server);
-  cluster.run_for(5s);
-  const uint64_t cluster_id = read_identity(nodes[0].disk, "/nodes/0").cluster_id();
-  ASSERT_NE(cluster_id, 0);
-  cluster.forget_run(kRun);
-  restore_metadata(cluster, {}, {&first, &nodes[0]});
-  EXPECT_EQ(read_cluster_state(cluster).cluster_id(), cluster_id);
-  cluster.start_server(nodes[0]);
-  cluster.run_for(5s);
-  EXPECT_EQ(find_node_state(cluster, nodes[0].id), NodeState::kLive);
-}
-
 SIMULATION_TEST(ClusterIdTest, NoConfirmedStatusLacksARunAfterALossOfTheStore) {
   IdentifiedCluster cluster({3, 3, 2});
   restore_metadata(cluster, {}, {}, 0s);

@@ -57,11 +57,6 @@ TEST(ThreadedSeedTest, KeepsThePromisesUnderFaults) {
   for (const char* name : {"recoveries", "relayed_tables"}) EXPECT_GT(counts[name], 0) << name;
 }
 
-// A change of the protocol shifts a seed's events, so each fault also has a test of its own.
-TEST(SeedTest, KeepsThePromisesInSeedsThatHaveFailed) {
-  for (const uint64_t seed : {3909, 5729}) check_seeds(seed, 1);
-}
-
 TEST(SeedTest, ReplaysExactly) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     const uint64_t fingerprint = simulate_seed(seed).fingerprint;

@@ -6,23 +6,22 @@
 namespace throng {
 namespace {
 
+constexpr const char* kIdentityFileName = "identity";
 constexpr Duration kIdentityRetryInterval = std::chrono::seconds(5);
 
 }  // namespace
 
-wire::Identity read_identity(FileSystem& file_system, const std::filesystem::path& data_directory,
-                             const char* file_name) {
+wire::Identity read_identity(FileSystem& file_system, const std::filesystem::path& data_directory) {
   wire::Identity identity;
-  read_message_file(file_system, data_directory / file_name,
+  read_message_file(file_system, data_directory / kIdentityFileName,
                     [&](ByteSpan bytes) { identity = parse_message<wire::Identity>(bytes); });
   return identity;
 }
 
-IdentityFile::IdentityFile(Environment& environment, const std::filesystem::path& data_directory,
-                           const char* file_name)
+IdentityFile::IdentityFile(Environment& environment, std::filesystem::path data_directory)
     : file_system_(environment.get_file_system()),
-      path_(data_directory / file_name),
-      identity_(read_identity(file_system_, data_directory, file_name)),
+      data_directory_(std::move(data_directory)),
+      identity_(read_identity(file_system_, data_directory_)),
       retries_(environment, kIdentityRetryInterval, [this] { write_file(); }),
       scheduler_(environment) {}
 
@@ -36,24 +35,14 @@ void IdentityFile::write_file() {
   if (identity_.cluster_id() == 0) return;
   scheduler_.run_task(
       Executor::kDisk,
-      [&file_system = file_system_, path = path_, bytes = encode_message_file(identity_)] {
+      [&file_system = file_system_, path = data_directory_ / kIdentityFileName,
+       bytes = encode_message_file(identity_)] {
         file_system.replace_file(path, bytes);
         return true;
       },
       [this](const TaskResult<bool>& result) {
         if (!result.value) retries_.request_call();
       });
-}
-
-void IdentityFile::remove_file() {
-  if (std::exchange(identity_, {}).cluster_id() == 0) return;
-  scheduler_.run_task(
-      Executor::kDisk,
-      [&file_system = file_system_, path = path_] {
-        file_system.remove_path(path);
-        return true;
-      },
-      [](const TaskResult<bool>&) {});
 }
 
 }  // namespace throng

@@ -13,9 +13,7 @@ ClusterFence::ClusterFence(Environment& environment, const CoordinatorConfig& co
       messenger_(messenger),
       leadership_(leadership),
       run_table_(run_table),
-      file_(environment, config.data_directory),
-      proposal_file_(environment, config.data_directory, "proposed-identity") {
-  leadership_.set_own_proposal(proposal_file_.get_identity().cluster_id());
+      file_(environment, config.data_directory) {
   leadership_.set_own_cluster_id(file_.get_identity().cluster_id());
   messenger_.set_cluster_id(leadership_.get_cluster_id());
 }
@@ -28,9 +26,6 @@ bool ClusterFence::admit_node(const wire::Envelope& envelope) {
   const uint64_t cluster_id = leadership_.get_cluster_id();
   const bool has_unidentified_data = envelope.heartbeat().has_unidentified_data();
   if (cluster_id == 0) {
-    // The metadata store may be another cluster's, unless a node follows its leader.
-    if (envelope.heartbeat().term() == leadership_.get_state().term() && has_persistent_data())
-      store_proposal();
     if (seen_ids_.insert(envelope.cluster_id()).second) last_arrival_time_ = environment_.get_time();
     if (envelope.cluster_id() != 0 || has_unidentified_data) reported_ids_[node] = envelope.cluster_id();
   }
@@ -104,19 +99,8 @@ void ClusterFence::choose_cluster_id() {
   }
   if (cluster_id != 0) return adopt_cluster_id(cluster_id);
   // Until the cluster stores something, a node that returns late may still bring the ID.
-  if (has_persistent_data())
+  if (!is_transient_ && (!run_table_.get_entries().empty() || run_table_.get_drain_version() != 0))
     messenger_.set_proposed_cluster_id(leadership_.get_state().proposed_cluster_id());
-}
-
-bool ClusterFence::has_persistent_data() const {
-  return !is_transient_ && (!run_table_.get_entries().empty() || run_table_.get_drain_version() != 0);
-}
-
-void ClusterFence::store_proposal() {
-  wire::Identity proposal;
-  proposal.set_cluster_id(leadership_.get_state().proposed_cluster_id());
-  proposal_file_.set_identity(std::move(proposal));
-  leadership_.set_own_proposal(proposal_file_.get_identity().cluster_id());
 }
 
 void ClusterFence::adopt_cluster_id(uint64_t cluster_id) {
@@ -140,7 +124,6 @@ void ClusterFence::store_identity(uint64_t cluster_id) {
     if (!run_table_.has_node_expired(NodeId(node))) identity.add_known_nodes(node);
   }
   file_.set_identity(std::move(identity));
-  proposal_file_.remove_file();
   leadership_.set_own_cluster_id(cluster_id);
 }
 

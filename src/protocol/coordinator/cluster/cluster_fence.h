@@ -27,10 +27,6 @@ class ClusterFence {
   /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or offers them
   /// the proposed one.
   void choose_cluster_id();
-  /// Whether the cluster needs an ID, because it has a run or a drain.
-  bool has_persistent_data() const;
-  /// Stores the metadata store's proposal, so that a store that has lost it gets the same one.
-  void store_proposal();
   void adopt_cluster_id(uint64_t cluster_id);
   void store_identity(uint64_t cluster_id);
 
@@ -40,7 +36,6 @@ class ClusterFence {
   Leadership& leadership_;
   RunTable& run_table_;
   IdentityFile file_;
-  IdentityFile proposal_file_;
   /// While the cluster has no ID: that of each node with an ID or with data, the IDs of all nodes, and when
   /// the last new one of those came or the term began.
   std::map<NodeId, uint64_t> reported_ids_;

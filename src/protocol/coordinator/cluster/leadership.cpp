@@ -175,7 +175,7 @@ void Leadership::begin_term() {
   if (state_.cluster_id() == 0 && state_.known_nodes().empty()) state_.set_admits_unknown_directories(true);
   state_.set_cluster_id(get_cluster_id());
   if (state_.cluster_id() == 0 && state_.proposed_cluster_id() == 0)
-    state_.set_proposed_cluster_id(own_proposal_ != 0 ? own_proposal_ : environment_.generate_random() | 1);
+    state_.set_proposed_cluster_id(environment_.generate_random() | 1);
   own_term_ = Term(increment_generation());
   state_.set_leader_address(config_.address);
   state_.set_leader_url(config_.client_url);

@@ -59,8 +59,6 @@ class Leadership {
   uint64_t get_cluster_id() const { return own_cluster_id_ != 0 ? own_cluster_id_ : state_.cluster_id(); }
   /// This process neither leads nor follows a store with another ID.
   void set_own_cluster_id(uint64_t cluster_id) { own_cluster_id_ = cluster_id; }
-  /// This process proposes `cluster_id` in a store that has no proposal; a random ID if it is zero.
-  void set_own_proposal(uint64_t cluster_id) { own_proposal_ = cluster_id; }
   /// For the leader of a store without an ID. If `is_new_cluster`, no node has started with data.
   void assign_cluster_id(uint64_t cluster_id, bool is_new_cluster);
 
@@ -112,7 +110,6 @@ class Leadership {
   wire::ClusterState stored_state_;
   Generation observed_generation_{};
   uint64_t own_cluster_id_ = 0;
-  uint64_t own_proposal_ = 0;
   /// The last term that this process has drawn.
   Term own_term_{};
   /// The last term of another process that a node has reported as confirmed, and until when that counts.
