@@ -57,6 +57,11 @@ TEST(ThreadedSeedTest, KeepsThePromisesUnderFaults) {
   for (const char* name : {"recoveries", "relayed_tables"}) EXPECT_GT(counts[name], 0) << name;
 }
 
+// A change of the protocol shifts a seed's events, so UnlistedRunsTest has a test of this fault too.
+TEST(SeedTest, ConfirmsNoStatusWithoutALostRunInSeed3909) {
+  check_seeds(3909, 1);
+}
+
 TEST(SeedTest, ReplaysExactly) {
   for (uint64_t seed = 0; seed < 12; ++seed) {
     const uint64_t fingerprint = simulate_seed(seed).fingerprint;

@@ -1,0 +1,25 @@
+# A new cluster can draw two IDs (open)
+
+- **Found by:** the simulator, with seed 5729. Unrelated changes have since shifted that seed's events, so it passes although nothing was fixed.
+- **How it showed:** Node 0 was ignored as foreign for ever, so the files of a deleted run were never removed.
+- **Cause:** A node stores the proposed ID as soon as it is offered, but the proposal is otherwise only in etcd until a node has shown it.
+  Node 0 took it and stopped, etcd lost it, and the other nodes got a new one. The 1.2 s after an election help only if such a node runs.
+- **To reproduce:** With three nodes and two coordinators, start a run. Before the ID is offered, stop the standby and two nodes. Once the third node has the ID,
+  stop it and the leader, empty etcd, and start the others.
+- **A fix, not in use:** The commit "Propose the same cluster ID again after a loss of etcd" has it, with that test, which fails without it. Each coordinator writes the store's
+  proposal to a file once the store has a run or a drain, and a node's heartbeat has the store's term. A leader proposes that ID in a store that has no proposal.
+- **Why it was reverted:** 376 of the 378 tests of `simulation_test` pass with it, including the 500 seeds. But its disk task draws a random latency, which shifts every simulated run, and two tests then fail
+  for causes of their own. Correct those, and apply the commit again:
+  - `SlowNodeTest.ANodeWhosePacketsAreLateAlsoLeavesARunWithAdaptiveRounds`: [a fault of the system](neighbour-quarantined-first.md).
+  - `CostSliceTest.ANodeSearchesLocallyWhileItCannotReachItsSolver` assumes that the two nodes with the most distant IDs are no peers. Nodes 0 and 5 then are, and their blocked link causes a recovery.
+    The test should choose a link that carries no `PeerEntities`.
+- **What the fix leaves:** The next leader has no file if it was down or cut off since the first run, or if its disk was full or is new. That is undecidable: every reachable
+  byte equals that of a cluster that has offered no ID, and the returning node equals a foreign one.
+
+| Rejected option | Why |
+| --- | --- |
+| Keep the proposal only in the coordinators' memory | In the seed, they restart with the earlier store |
+| Store any proposal that a coordinator reads | A coordinator that was started with another new cluster's `--etcd` would give its own cluster the same ID |
+| Replace a store's proposal by the coordinator's | Nodes may have taken the store's too |
+| Nodes store only an ID that etcd has adopted | The same loss of etcd can follow the adoption |
+| Wait for all known nodes before an offer | An empty store knows none, and a node that never returns would leave the cluster without an ID |
