@@ -49,4 +49,6 @@ etcd; so the last 4,096 expired IDs travel with the list of drains. An older one
   A listing now starts 1.2 s after the last new node that came before it.
 - The flag was first cleared once the nodes had reported. In seed 3909 both holders of a lost run stopped between their report and its listing, and the status was confirmed without it.
   The nodes must now still answer when the flag is cleared.
+- A leader without an ID on an empty store counted as a new cluster's. In seed 3919 a standby had not stored the ID when etcd and the power were lost, and confirmed an empty list
+  before the first heartbeat of a running node. Such a leader is now unconfirmed for 1.2 s, which a new cluster's start also waits for.
 - The simulator allowed any confirmed status to lack a run after a loss of etcd. It now allows that only after disks were damaged, or within a lease of the loss.

@@ -11,8 +11,7 @@
 - **Why it was reverted:** 376 of the 378 tests of `simulation_test` pass with it, including the 500 seeds. But its disk task draws a random latency, which shifts every simulated run, and two tests then fail
   for causes of their own. Correct those, and apply the commit again:
   - `SlowNodeTest.ANodeWhosePacketsAreLateAlsoLeavesARunWithAdaptiveRounds`: [a fault of the system](neighbour-quarantined-first.md).
-  - `CostSliceTest.ANodeSearchesLocallyWhileItCannotReachItsSolver` assumes that the two nodes with the most distant IDs are no peers. Nodes 0 and 5 then are, and their blocked link causes a recovery.
-    The test should choose a link that carries no `PeerEntities`.
+  - `CostSliceTest.ANodeSearchesLocallyWhileItCannotReachItsSolver` assumes that two distant nodes never become peers, which depends on the placement.
 - **What the fix leaves:** The next leader has no file if it was down or cut off since the first run, or if its disk was full or is new. That is undecidable: every reachable
   byte equals that of a cluster that has offered no ID, and the returning node equals a foreign one.
 

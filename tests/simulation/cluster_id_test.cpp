@@ -247,6 +247,18 @@ SIMULATION_TEST(ClusterIdTest, NoConfirmedStatusLacksARunAfterALossOfTheStore) {
   cluster.expect_only_own_data();
 }
 
+SIMULATION_TEST(ClusterIdTest, ALeaderWithoutAnIdConfirmsNoStatusBeforeTheNodesCouldRegister) {
+  IdentifiedCluster cluster({3, 3, 1});
+  auto& nodes = cluster.get_nodes();
+  cluster.stop_server(cluster.get_coordinators()[0]);
+  cluster.get_coordinators()[0].disk.files.clear();
+  restore_metadata(cluster, {}, {&nodes[0], &nodes[1], &nodes[2]}, 500ms);
+  EXPECT_FALSE(cluster.get_status().is_confirmed);
+  for (Server& node : nodes) cluster.start_server(node);
+  cluster.run_until("the leader is confirmed", [&] { return cluster.get_status().is_confirmed; });
+  cluster.expect_only_own_data();
+}
+
 SIMULATION_TEST(ClusterIdTest, NoConfirmedStatusLacksARunAfterARestoreWithinATerm) {
   IdentifiedCluster cluster({3, 3, 1});
   const auto metadata = cluster.get_system().metadata;

@@ -57,9 +57,9 @@ TEST(ThreadedSeedTest, KeepsThePromisesUnderFaults) {
   for (const char* name : {"recoveries", "relayed_tables"}) EXPECT_GT(counts[name], 0) << name;
 }
 
-// A change of the protocol shifts a seed's events, so UnlistedRunsTest has a test of this fault too.
-TEST(SeedTest, ConfirmsNoStatusWithoutALostRunInSeed3909) {
-  check_seeds(3909, 1);
+// A change of the protocol shifts a seed's events, so each fault also has a test of its own.
+TEST(SeedTest, KeepsThePromisesInSeedsThatHaveFailed) {
+  for (const uint64_t seed : {3909, 3919}) check_seeds(seed, 1);
 }
 
 TEST(SeedTest, ReplaysExactly) {

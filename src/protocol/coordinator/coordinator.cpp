@@ -111,7 +111,8 @@ class CoordinatorMachine final : public Coordinator {
     status.is_confirmed = leadership_.has_lease();
     if (!term_) return status;
     status.has_lease = status.is_confirmed;
-    status.is_confirmed &= !fence_.has_waiting_nodes() && !term_->restorer.has_lost_runs();
+    status.is_confirmed &=
+        !fence_.is_registration_pending() && !fence_.has_waiting_nodes() && !term_->restorer.has_lost_runs();
     term_->queue.describe_cluster(status);
     return status;
   }

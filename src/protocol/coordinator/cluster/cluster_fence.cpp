@@ -61,10 +61,15 @@ bool ClusterFence::has_waiting_nodes() const {
          std::ranges::any_of(reported_ids_, [](const auto& entry) { return entry.second != 0; });
 }
 
+bool ClusterFence::is_registration_pending() const {
+  return !is_transient_ && leadership_.get_cluster_id() == 0 &&
+         environment_.get_time() < election_time_ + timing::kRegistrationTimeout;
+}
+
 void ClusterFence::update_identity() {
   messenger_.set_proposed_cluster_id(0);
   // Nodes may have taken the proposal of an earlier term, and not have shown it yet.
-  if (!leadership_.is_leader()) last_arrival_time_ = environment_.get_time();
+  if (!leadership_.is_leader()) election_time_ = last_arrival_time_ = environment_.get_time();
   if (leadership_.is_leader() && leadership_.get_state().cluster_id() == 0) choose_cluster_id();
   messenger_.set_cluster_id(leadership_.get_cluster_id());
   const wire::Identity& identity = file_.get_identity();

@@ -20,6 +20,8 @@ class ClusterFence {
   bool admit_unidentified_nodes();
   /// Whether nodes that belong to a cluster wait for this one to adopt an ID.
   bool has_waiting_nodes() const;
+  /// Whether this leader has no ID, and nodes that have one may not have had the time to report it.
+  bool is_registration_pending() const;
   /// Call it periodically.
   void update_identity();
 
@@ -41,6 +43,7 @@ class ClusterFence {
   std::map<NodeId, uint64_t> reported_ids_;
   std::set<uint64_t> seen_ids_;
   Time last_arrival_time_{};
+  Time election_time_{};
   std::set<NodeId> refused_nodes_;
   bool has_logged_tie_ = false;
 };
