@@ -1,10 +1,12 @@
 """`cluster download` and `cluster upload`."""
 
 import json
+import os
 import shutil
+import signal
 
 import pytest
-from throng_cli import EXIT_BAD_INPUT, EXIT_UNAVAILABLE, call_throng, run_throng
+from throng_cli import EXIT_BAD_INPUT, EXIT_UNAVAILABLE, call_throng, is_running, run_throng, wait_until
 
 
 def describe_run(run, ticks=(0, 100, 150, 300)):
@@ -62,6 +64,31 @@ def test_a_thinned_run_keeps_its_retained_ticks(cluster, scenario, tmp_path):
         == describe_run(run, ticks)
         == describe_run(uploaded, ticks)
     )
+
+
+@pytest.mark.parametrize("is_uploaded", [False, True])
+def test_repaired_copies_of_retained_ticks_are_exempt_from_thinning(
+    cluster, scenario, reference_run, tmp_path, is_uploaded
+):
+    run = cluster.submit_run(scenario, "--retain-ticks", 60, "--split-threshold", 20, "--wait")
+    if is_uploaded:
+        run_throng("cluster", "download", run, "--output", tmp_path / "download")
+        run = run_throng("cluster", "upload", tmp_path / "download", "--cluster", cluster.url).strip()
+    # Afterwards only repair's copies remain, on the two added nodes.
+    original_nodes = cluster.list_processes("node")
+    run_throng("cluster", "add", "--dir", cluster.directory, "--nodes", 2)
+    for node in original_nodes:
+        os.kill(node["pid"], signal.SIGTERM)
+    wait_until(lambda: not any(is_running(node["pid"]) for node in original_nodes))
+    added_nodes = cluster.list_processes("node")[len(original_nodes) :]
+    cluster.kill_processes(added_nodes)
+    # Thinning may remove any segment but the retained ones.
+    for path in cluster.directory.glob("nodes/*/runs/*/state-*.segment"):
+        path.unlink()
+    cluster.restart_processes(added_nodes)
+    for tick in (0, 50, 100, 150):
+        wait_until(lambda tick=tick: call_throng("read", run, "--tick", tick).returncode == 0)
+        assert run_throng("read", run, "--tick", tick) == run_throng("read", reference_run, "--tick", tick)
 
 
 def test_a_download_continues_after_its_committed_ticks(cluster, scenario, reference_run, tmp_path):
