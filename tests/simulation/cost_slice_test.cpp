@@ -51,6 +51,8 @@ class SharingCluster : public TestCluster {
     get_system().send_listener = [this](const Address& sender, const Address& target,
                                         const Message& message) {
       const auto envelope = parse_message<wire::Envelope>(message.envelope);
+      if (envelope.has_peer_entities() || envelope.has_store_frames_run())
+        tick_links.emplace(std::minmax(sender, target));
       if (!envelope.has_slice_request()) return;
       ++request_counts[envelope.slice_request().table_first_tick()];
       request_links.emplace(sender, target);
@@ -71,6 +73,8 @@ class SharingCluster : public TestCluster {
   std::map<Tick, uint32_t> request_counts;
   /// Requesters and their solvers.
   std::set<std::pair<Address, Address>> request_links;
+  /// The pairs that have exchanged entities or records, each in ascending order.
+  std::set<std::pair<Address, Address>> tick_links;
   Address last_solver;
 
  private:
@@ -104,15 +108,20 @@ SIMULATION_TEST(CostSliceTest, ANodeSearchesLocallyWhileItCannotReachItsSolver) 
   SharingCluster cluster;
   // The halo of a longer round makes more nodes peers, and a dead link between peers needs a recovery.
   cluster.options.round_ticks = 1;
-  cluster.start_district_run(130);
-  // Nodes follow the curve in the order of their IDs, so these two are in different districts and are no
-  // peers.
-  const std::pair<Address, Address> link = std::ranges::max(cluster.request_links, {}, [](const auto& ends) {
-    return std::abs(ends.first.back() - ends.second.back());
-  });
-  cluster.block_links({link.first}, {link.second});
+  cluster.start_district_run(100);
+  cluster.tick_links.clear();
+  cluster.request_links.clear();
+  cluster.run_until_committed(TestCluster::kRun, 180);
+  for (const auto& [requester, solver] : cluster.request_links) {
+    if (!cluster.tick_links.contains(std::minmax(requester, solver)))
+      cluster.block_links({requester}, {solver});
+  }
+  ASSERT_FALSE(cluster.get_system().blocked_links.empty());
+  cluster.run_until("a step searches locally",
+                    [&] { return cluster.get_log().find(kMissMessage) != std::string::npos; });
+  // A stream that stays blocked breaks, which ends the generation.
+  cluster.get_system().blocked_links.clear();
   EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
-  EXPECT_THAT(cluster.get_log(), HasSubstr(kMissMessage));
 }
 
 SIMULATION_TEST(CostSliceTest, AHungSolverDelaysAStepOnlyUntilTheTimeout) {
