@@ -36,3 +36,6 @@ ends only when its slowest neighbour has, and the bound on halo steps then takes
 | Choose the round by the measured rate, and change the owners less often | The owner count of the small city changed nearly every second |
 | A cheaper thin step | The metro's rate fell from 141 to 60 ticks/s as its agents rose from 450,000 to 2 M. At that rate its 106,000 ticks need over 20 minutes without the variant. Filling the lanes of ordinary blocks was 18% of the node's CPU time |
 | Do not quarantine for round trips that pauses explain | The interchange's worst window had recoveries for round trips of 30 to 39 ms, against medians of 7 to 12 ms |
+
+**On one machine,** commit 62dc0ded was 0.5, 3.3 and 1.8% slower than the third release in three alternating pairs of the dense city of 5 M (33.9, 33.8 and 35.1 ticks/s against
+34.0, 35.0 and 35.8). It took 24% more memory and 4.2 times the ghost bytes; the causes were not measured.

@@ -96,6 +96,10 @@ RunId upload_run(const std::filesystem::path& directory, ClusterClient& client, 
   for (;; std::this_thread::sleep_for(kUploadRetryDelay)) {
     try {
       if (attempt_upload(*source, client, request.run, record_progress)) return request.run;
+    } catch (const InputError&) {
+      // After a loss of the metadata store, a status can lack the last ticks of a run that has finished.
+      if (client.get_run_status(request.run).state == RunState::kFinished) return request.run;
+      throw;
     } catch (const UnavailableError& error) {
       spdlog::debug("{}", error.what());
       if (Clock::now() - progress_time < kUploadRetryTimeout) continue;
