@@ -227,8 +227,10 @@ bool has_run_finished(const RunStatus& status) {
 }
 
 RunUrl parse_run_url(const std::string& url) {
+  // Compiling a pattern writes to a cache of the locale, so two threads must not do that at once.
+  static const std::regex kPattern("(https?://.+)/runs/([A-Za-z0-9_-]+)/?");
   std::smatch match;
-  if (!std::regex_match(url, match, std::regex("(https?://.+)/runs/([A-Za-z0-9_-]+)/?"))) {
+  if (!std::regex_match(url, match, kPattern)) {
     throw InputError("run URL '{}' is not http(s)://HOST:PORT/runs/ID", url);
   }
   return {match[1], match[2]};

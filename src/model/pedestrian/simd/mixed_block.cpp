@@ -132,7 +132,8 @@ class MixedLaneWriter {
     // The margin covers the rounding of the distances.
     const F32 obstacle_range = set_f32(static_cast<float>(call_.pedestrians.obstacle_range_mm + 1));
     for (; movers_.index < movers_.count && lanes_.count < kMaxLaneCount; ++movers_.index) {
-      prefetch_lines<4>(movers_.records[movers_.index + kPrefetchDistance]);
+      if (const CellRecord* next = movers_.records[movers_.index + kPrefetchDistance])
+        prefetch_lines<4>(next);
       const uint32_t slot = movers_.slots[movers_.index];
       if (movers_.row == nullptr || slot >= movers_.row->end) [[unlikely]] {
         enter_row(slot);
