@@ -34,6 +34,17 @@ SIMULATION_TEST(CommitPathTest, SlowDisksAllow1000TicksPerSecond) {
   EXPECT_GT(cluster.get_checker().get_committed_tick_count(kRun) - start_count, 4000);
 }
 
+SIMULATION_TEST(CommitPathTest, NodesHaltAtTheHorizonWhileTheMetadataStoreIsSlow) {
+  FastCluster cluster(4ms);
+  cluster.run_until_committed(kRun, 2000);
+  cluster.get_system().timing.metadata = 3s;
+  // The checker compares each stored tick with the watermark.
+  cluster.run_for(4s);
+  EXPECT_LT(cluster.get_checker().get_committed_tick_count(kRun), 5000);
+  cluster.get_system().timing.metadata = 4ms;
+  cluster.run_until_finished(kRun);
+}
+
 SIMULATION_TEST(CommitPathTest, ARecoveryDoesNotRecomputeTheBatchesThatWereInFlight) {
   FastCluster cluster(60ms);
   for (const Tick tick_count : {1500, 3000, 4500, 6000, 7500}) {

@@ -294,14 +294,20 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
 }
 
 # Bugs that only seeds with a crowd reach.
-CROWD_BUGS = {"stale_congestion_table", "moved_snapshot_is_dropped", "relayed_table_has_the_wrong_index"}
-# Bugs that cost time and break no promise, each with the tests of simulation_test that must catch it.
+CROWD_BUGS = {
+    "stale_congestion_table",
+    "recovery_without_congestion_tables",
+    "moved_snapshot_is_dropped",
+    "relayed_table_has_the_wrong_index",
+}
+# Bugs that break no promise or that the seeds rarely reach, each with the tests of simulation_test that must catch it.
 TEST_FILTERS = {
     "removal_hides_damage": "SurplusCopiesTest.*",
     "needed_copy_is_surplus": "SurplusCopiesTest.*",
     "replica_in_the_same_zone": "ZoneTest.*",
     "cached_frames_count_as_copies": "DiskFaultTest.FramesWhoseSyncFailed*",
     "early_table_outlives_its_generation": "CommitPathTest.AWrongTable*",
+    "horizon_ignores_commits": "CommitPathTest.NodesHalt*",
     "commit_ignores_checkpoints": "CommitPathTest.CommitsWait*",
     "slow_link_is_tolerated": "SlowNodeTest.*",
     "slow_disk_is_tolerated": "SlowNodeTest.*",
