@@ -20,3 +20,6 @@ now also take turns, because they all have the highest priority.
 **Wrong guess.** At first the sanitizer builds had a lower priority than the release's C++ tests. They are the critical path, and were only a quarter done after 14 minutes on a busy machine.
 
 The load exposed [a race of ports](bugs/resume-changes-url.md) that serial stages had hidden.
+
+**Planted bugs need tests of their own when the system changes.** With a horizon of 1,024 ticks, no random run is long enough to exceed it, and the small scenarios no longer
+depended on a recovery's congestion tables. Both bugs went through all or most of 2,000 seeds, which also cost 2,000 CPU seconds.

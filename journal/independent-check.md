@@ -210,3 +210,13 @@ one at a time: 1,000 runs of a small hall took 128 s.
 - Regions within a vehicle's range of each other are linked in pairs, so thousands of tiny regions beside a fast road step at a few ticks per second. The search for
   peers is still quadratic, at a lower cost, if some other node is out of their range.
 - etcd disks restored from a backup on a majority of members lose the runs submitted since.
+
+## Rounds, zones and transfers
+
+Eight histories on six nodes in three zones, at commits e5507140 and 0f9ac2dd, had 48,073 requests, 142 faults and 300 runs with pedestrians and vehicles, rounds, retention,
+downloads and uploads. The faults were losses of zones, SIGTERM, and failures and losses of leaders and etcd. No answer or digest differed from the reference. The check found
+[lost copies of uploaded runs](run-transfer.md), now fixed, and two transfers that exited with status 2 where repeating them worked. It did not cover partitions, power loss, the
+memory budget, wide checkpoints, cancellations, deletions or more than nine nodes.
+
+The second reading of changed tests found the fault tests as strict as before, and three others weaker: the two-lane roundabout's third exit is tested at a radius of 20 m instead of
+30, where some rotations miss the limit; `VehiclesReturnToAReopenedRoad` allows two more cars; and the zone test accepts two zones in the first map instead of three.
