@@ -300,7 +300,7 @@ CROWD_BUGS = {
     "moved_snapshot_is_dropped",
     "relayed_table_has_the_wrong_index",
 }
-# Bugs that break no promise or that the seeds rarely reach, each with the tests of simulation_test that must catch it.
+# Bugs that break no promise or that seeds rarely reach, each with the tests that must catch it.
 TEST_FILTERS = {
     "removal_hides_damage": "SurplusCopiesTest.*",
     "needed_copy_is_surplus": "SurplusCopiesTest.*",
