@@ -119,6 +119,10 @@ SIMULATION_TEST(CostSliceTest, ANodeSearchesLocallyWhileItCannotReachItsSolver) 
   ASSERT_FALSE(cluster.get_system().blocked_links.empty());
   cluster.run_until("a step searches locally",
                     [&] { return cluster.get_log().find(kMissMessage) != std::string::npos; });
+  // The ticks of that search and of the next table commit while the links are blocked.
+  const Tick computed_tick_count =
+      std::ranges::max(cluster.get_status().nodes, {}, &NodeStatus::computed_tick_count).computed_tick_count;
+  cluster.run_until_committed(TestCluster::kRun, computed_tick_count + 60);
   // A stream that stays blocked breaks, which ends the generation.
   cluster.get_system().blocked_links.clear();
   EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
