@@ -114,3 +114,16 @@ A city of 20,000 with a surge of 8,000 ran to its end on 4 nodes: 19 splits, 37 
 
 Commits before 7206fcc have a race in routing that can change headings between runs. It showed from d9e0323 on, and not in
 this run, but a digest mismatch in a baseline run would be that fault.
+
+## Commit f860fcad
+
+The city of 5 M with seed 137, for only 600 ticks, in three alternating pairs on an idle machine of 32 cores with AVX2. Each run has the digests of its own commit's reference.
+
+| | Baseline | f860fcad |
+| --- | --- | --- |
+| Ticks/s | 23.0, 23.1, 23.4 | 41.7, 44.6, 42.0 |
+| CPU seconds | 699, 688, 680 | 436, 418, 438 |
+| Bytes of memory per agent | 410, 420, 434 | 406, 381, 416 |
+| Neighbours per agent | 66.9 | 61.1 |
+
+The ratios are worse than the earlier ones. These ticks end before the surge's peak, so they neither show nor exclude a regression.

@@ -54,3 +54,11 @@ The same city on eight local nodes, paced at 60 ticks/s, with an owner and its r
 - A refill runs only while the run has a driver, and not under retention.
 - The bound assumes that the history survives: on one of its three holders, or in the memory of a coordinator.
 - The 2 s wait before a rollback is longer than most rollbacks now take.
+
+## Two faults that other random draws exposed
+
+- Each attempt drew its target anew. With three candidates, a node with a hung disk was drawn three times in a row, and commits
+  stopped for 6.8 s (`AHungTargetDelaysNoCheckpointForLong` allows 4). A later attempt now avoids the targets that have not answered.
+- When two nodes joined one after the other, rebalancing gave the only owner another replica, to even out assignments of nodes that own
+  nothing. That cost a snapshot of every region, and `ADrainKeepsTheThirdCopyOfTheLastCheckpoint` saw no rollback at all, which
+  was first misread as a rollback to tick 0. `assign_replicas` now changes the entries of idle nodes first.

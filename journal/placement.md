@@ -1,5 +1,7 @@
 # Placement of regions
 
+[A search on the regions' graph](placement-search.md) has since replaced the ranges of the curve and the minimum range per location.
+
 ## Problem
 
 In lockstep the slowest node sets the rate. The surge adds 1,100 agents per tick to one stadium: 0.6% of a node's load

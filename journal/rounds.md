@@ -34,7 +34,7 @@ but it jumps when a cut moves past a queue. Cuts that avoid queues would lower b
 
 ## The choice of k
 
-The first estimator took the cost of an exchange as three round trips, limited to k times the mean node's idle time, and changed k only for 10%.
+[placement-search.md](placement-search.md) has the current choice of k and of the cuts between floors. The first estimator took the cost of an exchange as three round trips, limited to k times the mean node's idle time, and changed k only for 10%.
 
 | Idle 32-core machine, ticks/s, one run each | k = 1 | 2 | 5 | 10 | First estimator |
 | --- | --- | --- | --- | --- | --- |
@@ -66,7 +66,7 @@ An earlier rule for fine partitions forbade a round if any one range exceeded th
   timing is known, and undoing one moves a whole building to one owner. The planner instead measures such halos and keeps the round short.
   A halo that follows the connectors, as the band of k = 1 does, would keep both gains.
 - **A horizontal bound on a pedestrian's step.** The halo allows 0.5 m along every axis, and a step is usually 0.22 m. The halo would be 8% thinner.
-- **Overlap by one exchange of slack.** It needs the halo of 2 k ticks.
+- **Overlap by one exchange of slack.** It needs the halo of 2 k ticks; [pipeline.md](pipeline.md) has its estimated rates.
 
 ## Tests
 

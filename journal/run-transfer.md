@@ -20,3 +20,6 @@ records: the client's reader has. As with a forged world file, a user who forges
 
 **A bug that the independent check found.** The first version marked a retained frame once, where a node marks each region. Repair copies single regions, so its copies
 lacked the marker and were thinned. The audit of the frames now requires a marker per region.
+
+**Downloads during a recomputation.** A recomputation gives lost ticks a new generation and layout. A download that had read the old layout then asked for regions that no longer existed, which is
+bad input. `transfer_run` now reports that as unavailable, and the download repeats its last window in a new generation, as a repeated command does, for up to 120 s without progress.

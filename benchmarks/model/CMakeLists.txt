@@ -1,5 +1,5 @@
-foreach(name crowd_calibration clog_sweep step_benchmark)
+foreach(name crowd_calibration clog_sweep step_benchmark whole_run_benchmark)
   add_executable(${name} ${name}.cpp)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE throng_reference throng_compiler throng_validation)
+  target_link_libraries(${name} PRIVATE throng_reference throng_shard throng_compiler throng_validation)
 endforeach()

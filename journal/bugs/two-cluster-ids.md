@@ -12,6 +12,15 @@
   for causes of their own. Correct those, and apply the commit again:
   - `SlowNodeTest.ANodeWhosePacketsAreLateAlsoLeavesARunWithAdaptiveRounds`: [a fault of the system](neighbour-quarantined-first.md).
   - `CostSliceTest.ANodeSearchesLocallyWhileItCannotReachItsSolver` assumes that two distant nodes never become peers, which depends on the placement.
+- **That commit is unsafe as it is.** Those two tests pass with it now, but a store takes a node that shows its proposal as proof that it has lost nothing, which is false for a proposal from the file.
+  In seed 89, a leader with an empty store confirmed a status without a run, 10 ms after its election. The store must mark such a proposal, wait for the registrations, and set `may_lack_writes`.
+  After that wait it must adopt the ID at once: otherwise it drops the reports of the nodes that have just taken it, and their run halts (seed 59).
+- **The second attempt,** with those corrections, is not in use either. It passed `simulation_test` with Clang, 500 further seeds, all 51 planted bugs, and the cluster tests of etcd, recovery and earlier releases.
+  With GCC, a seed has other events than with Clang, so check both. The shifted events showed three failures:
+  - Seed 453: [a fault of repair](repair-splits-retained-frame.md), since fixed.
+  - Seed 482, with GCC: a confirmed status lacked a run. It passes since the commit "Confirm no status while a cluster without an ID has an unlisted run".
+  - `CommitPathTest.ARecoveryDoesNotRecomputeTheBatchesThatWereInFlight`, with GCC: the fifth recovery pauses the commits for 632 ms, and the limit is 600 ms. The generation is prepared 131 ms
+    after the failure and commits 276 ms later. **The cause is unknown,** and this failure alone keeps the fix out.
 - **What the fix leaves:** The next leader has no file if it was down or cut off since the first run, or if its disk was full or is new. That is undecidable: every reachable
   byte equals that of a cluster that has offered no ID, and the returning node equals a foreign one.
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/thread_pool.h"
+#include "base/trace.h"
 
 namespace throng {
 
@@ -35,10 +36,12 @@ class TaskGraph {
     size_t dependency_count_ = 0;
     std::vector<Task*> dependents_;
     std::chrono::nanoseconds worker_time_{};
+    TraceCause ready_cause_{};
+    int64_t ready_time_us_ = 0;
   };
 
   struct TaskOptions {
-    /// The ready task with the lowest value starts first.
+    /// The ready task with the lowest value starts first. A trace shows the high half as the tick.
     uint64_t order = 0;
     /// Its end makes wait_for_event return.
     bool is_event = false;
@@ -46,11 +49,13 @@ class TaskGraph {
     bool is_held = false;
   };
 
-  explicit TaskGraph(ThreadPool& pool) : pool_(pool) {}
+  /// Unless it is null, a worker calls `event_listener` when take_event has something new to report.
+  explicit TaskGraph(ThreadPool& pool, std::function<void()> event_listener = nullptr)
+      : pool_(pool), event_listener_(std::move(event_listener)) {}
   /// Waits for the running tasks.
   ~TaskGraph();
 
-  bool has_workers() const { return pool_.has_workers(); }
+  size_t get_thread_count() const { return pool_.get_thread_count(); }
 
   /// `dependencies` have been added, and may have finished.
   void add_task(Task& task, const TaskOptions& options, std::span<Task* const> dependencies,
@@ -59,10 +64,11 @@ class TaskGraph {
   void release_task(Task& task);
   bool is_finished(const Task& task);
 
-  /// Returns when an event has ended since the previous return, or when no task is ready or running. Rethrows
-  /// the first exception of a task.
+  /// Returns when an event has ended since the last take_event, or when no task is ready or running.
   void wait_for_event();
-  /// Whether wait_for_event has a task to run or wait for, or an event or exception to report.
+  /// Clears the event, and rethrows the first exception of a task.
+  void take_event();
+  /// Whether a task is ready or running, or take_event has an event or an exception.
   bool is_active();
 
   /// No further task starts. Returns whether a worker is still busy.
@@ -73,13 +79,15 @@ class TaskGraph {
     bool operator()(const Task* left, const Task* right) const { return left->order_ > right->order_; }
   };
 
-  /// These four require the lock.
+  /// These five require the lock.
   bool has_ready_task() const { return !is_cancelled_ && !ready_tasks_.empty(); }
-  void remove_dependency(Task& task);
+  void remove_dependency(Task& task, TraceCause cause, int64_t trace_time_us);
   void start_runners();
   void run_ready_task(std::unique_lock<std::mutex>& lock);
+  void signal_event(std::unique_lock<std::mutex>& lock);
 
   ThreadPool& pool_;
+  const std::function<void()> event_listener_;
   std::mutex mutex_;
   std::condition_variable state_changed_;
   std::priority_queue<Task*, std::vector<Task*>, StartsLater> ready_tasks_;

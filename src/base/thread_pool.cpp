@@ -67,8 +67,20 @@ std::chrono::nanoseconds get_thread_cpu_time(std::thread::native_handle_type thr
 }
 
 ThreadPool::ThreadPool(size_t thread_count) : ThreadPool() {
-  if (thread_count == 1) return;
-  for (size_t index = 0; index < thread_count; ++index) workers_.emplace_back([this] { run_worker(); });
+  if (thread_count != 1) start_workers(thread_count, [] {});
+}
+
+ThreadPool::ThreadPool(size_t worker_count, const std::function<void()>& initialize_worker) : ThreadPool() {
+  start_workers(worker_count, initialize_worker);
+}
+
+void ThreadPool::start_workers(size_t worker_count, const std::function<void()>& initialize_worker) {
+  for (size_t index = 0; index < worker_count; ++index) {
+    workers_.emplace_back([this, initialize_worker] {
+      initialize_worker();
+      run_worker();
+    });
+  }
 }
 
 ThreadPool::~ThreadPool() {
@@ -98,19 +110,32 @@ void ThreadPool::post_job(std::function<void()> job) {
   {
     const std::lock_guard lock(mutex_);
     jobs_.push_back(std::move(job));
+    ++unfinished_job_count_;
   }
   job_posted_.notify_one();
 }
 
+bool ThreadPool::has_unfinished_job() {
+  const std::lock_guard lock(mutex_);
+  return unfinished_job_count_ > 0;
+}
+
+void ThreadPool::wait_for_jobs() {
+  std::unique_lock lock(mutex_);
+  jobs_finished_.wait(lock, [this] { return unfinished_job_count_ == 0; });
+}
+
 void ThreadPool::run_worker() {
+  std::unique_lock lock(mutex_);
   while (true) {
-    std::unique_lock lock(mutex_);
     job_posted_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
     if (is_stopping_) return;
-    const std::function<void()> job = std::move(jobs_.front());
+    std::function<void()> job = std::move(jobs_.front());
     jobs_.pop_front();
     lock.unlock();
-    job();
+    std::exchange(job, nullptr)();
+    lock.lock();
+    if (--unfinished_job_count_ == 0) jobs_finished_.notify_all();
   }
 }
 

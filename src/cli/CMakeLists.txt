@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(throng ${sources})
+file(GLOB console_sources CONFIGURE_DEPENDS console/*.cpp)
+add_executable(throng ${sources} ${console_sources})
 target_link_libraries(throng PRIVATE throng_compiler throng_reference throng_runtime throng_importer throng_report throng_exporter
                                      throng_viewer CLI11::CLI11)
 

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <deque>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -55,8 +54,7 @@ class ProgressLine {
   std::optional<Sample> first_;
   Sample printed_;
   Sample latest_;
-  /// The printed samples whose rate the forecast uses.
-  std::deque<Sample> recent_samples_;
+  RemainingTimeEstimator estimator_;
 };
 
 class ReferenceSimulation;

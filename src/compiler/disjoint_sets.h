@@ -17,6 +17,9 @@ class DisjointSets {
     return element;
   }
 
+  /// The next element on the way to its root.
+  const uint32_t& get_parent(uint32_t element) const { return parents_[element]; }
+
   /// Returns the root of the union.
   uint32_t unite_sets(uint32_t first, uint32_t second) {
     first = find_root(first);

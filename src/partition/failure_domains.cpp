@@ -15,6 +15,8 @@ FailureDomains::FailureDomains(std::span<const PlannerNode> nodes) {
     if (!node.zone.empty()) labels_.try_emplace(node.host, node.zone);
   }
   if (labels_.empty()) return;
+  // Otherwise a labelled node that is not among `nodes` would put its host in a second domain.
+  for (const PlannerNode& node : nodes) labels_.try_emplace(node.host);
   has_zones_ = true;
   std::map<std::string, size_t> node_counts;
   size_t largest_count = 0;
@@ -32,6 +34,17 @@ std::string FailureDomains::get_zone(const std::string& host, const std::string&
 std::string FailureDomains::get_domain(const std::string& host, const std::string& label) const {
   const std::string zone = get_zone(host, label);
   return zone.empty() ? host : "zone " + zone;
+}
+
+std::vector<PlannerNode> omit_contended_nodes(std::span<const PlannerNode> nodes) {
+  std::vector<PlannerNode> others;
+  std::ranges::remove_copy_if(nodes, std::back_inserter(others), &PlannerNode::is_contended);
+  const auto has_other_host = [&](const PlannerNode& node) { return node.host != others.front().host; };
+  if (others.size() == nodes.size() ||
+      (std::ranges::any_of(others, has_other_host) &&
+       FailureDomains(others).has_zones() == FailureDomains(nodes).has_zones()))
+    return others;
+  return {nodes.begin(), nodes.end()};
 }
 
 std::vector<PlannerNode> merge_hosts_by_domain(std::vector<PlannerNode> nodes) {

@@ -33,6 +33,9 @@ class FailureDomains {
   std::map<std::string, std::string> labels_;
 };
 
+/// `nodes` without the contended ones, if the others still provide the same kind of failure domains.
+std::vector<PlannerNode> omit_contended_nodes(std::span<const PlannerNode> nodes);
+
 /// `nodes` with their failure domains as their hosts, for code that only keeps hosts apart.
 std::vector<PlannerNode> merge_hosts_by_domain(std::vector<PlannerNode> nodes);
 

@@ -62,18 +62,21 @@ Bytes encode_load_report(const LoadReport& report) {
   append_varint(output, report.busy_time_us);
   append_varint(output, report.entity_count);
   append_varint(output, report.interval_ticks);
-  append_varint(output, report.halo_cost);
+  append_varint(output, report.border_cost);
   append_varint(output, report.round_ticks);
   append_varint(output, report.received_ghost_count);
   append_varint(output, report.halo_pedestrian_count);
   append_varint(output, report.halo_traffic_count);
   append_varint(output, report.peer_count);
+  append_varint(output, report.shared_cpu_time_us);
   append_varint(output, report.regions.size());
   for (const RegionLoad& region : report.regions) {
     append_value(output, region.key);
     append_varint(output, region.weight);
     append_varint(output, region.ghost_count);
     append_varint(output, region.cost);
+    append_varint(output, region.entity_count);
+    append_value(output, region.side_fractions);
     append_varint(output, region.proposed_cells.size());
     for (const CellCount& cell : region.proposed_cells) {
       append_value(output, cell.key);
@@ -89,15 +92,18 @@ LoadReport decode_load_report(ByteSpan bytes) {
                        reader.read_varint()};
   report.entity_count = reader.read_varint();
   report.interval_ticks = read_count(reader);
-  report.halo_cost = reader.read_varint();
+  report.border_cost = reader.read_varint();
   report.round_ticks = read_count(reader);
   report.received_ghost_count = reader.read_varint();
   report.halo_pedestrian_count = reader.read_varint();
   report.halo_traffic_count = reader.read_varint();
   report.peer_count = read_count(reader);
+  report.shared_cpu_time_us = reader.read_varint();
   for (uint64_t region_count = reader.read_varint(); region_count > 0; --region_count) {
     RegionLoad region = {reader.read_value<CellKey>(), read_count(reader), read_count(reader),
                          reader.read_varint()};
+    region.entity_count = read_count(reader);
+    region.side_fractions = reader.read_value<SideFractions>();
     for (uint64_t cell_count = reader.read_varint(); cell_count > 0; --cell_count) {
       region.proposed_cells.push_back({reader.read_value<CellKey>(), read_count(reader)});
     }

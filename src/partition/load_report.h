@@ -7,7 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/types.h"
-#include "partition/region_map.h"
+#include "partition/border.h"
 
 namespace throng {
 
@@ -44,10 +44,12 @@ struct RegionLoad {
   uint32_t weight = 0;
   /// The region's part of the ghosts that its last step read.
   uint32_t ghost_count = 0;
-  /// Counted work of one step, with a part of the halo's; 0 before the region's first step.
+  /// Counted work of one step; 0 before the region's first step.
   uint64_t cost = 0;
   /// Above the split threshold: the non-empty cells into which the region should split, sorted by key.
   std::vector<CellCount> proposed_cells;
+  uint32_t entity_count = 0;
+  SideFractions side_fractions{};
 
   bool operator==(const RegionLoad&) const = default;
 };
@@ -64,17 +66,20 @@ struct LoadReport {
   uint64_t entity_count = 0;
   /// MapIntervals::report_ticks at `tick`.
   Tick interval_ticks = kMinReportIntervalTicks;
-  /// The halo's part of the regions' costs.
-  uint64_t halo_cost = 0;
   /// The length of the rounds that the remaining fields describe. All are zero until the node has completed
   /// a round under the current map.
   Tick round_ticks = 0;
+  /// Per tick: the counted work for the halo and the received entities.
+  uint64_t border_cost = 0;
   /// Per tick: the entities that the node received, and those of its halo that it stepped.
   uint64_t received_ghost_count = 0;
   uint64_t halo_pedestrian_count = 0;
   uint64_t halo_traffic_count = 0;
   /// The most senders of an exchange.
   uint32_t peer_count = 0;
+  /// The processor time within `busy_time_us`. Zero unless the node has fewer workers than its machine has
+  /// cores, as the nodes of a local cluster do.
+  uint64_t shared_cpu_time_us = 0;
 
   uint64_t get_halo_count() const { return halo_pedestrian_count + halo_traffic_count; }
   /// The bound on ghosts limits this to `entity_count`.

@@ -12,7 +12,12 @@ namespace {
 constexpr size_t kMinPooledNodeCount = 5;
 /// Time constants of the smoothing. The more nodes there are, the further the noisiest one deviates.
 constexpr double kSmoothingTicksPerNode = 0.25;
+constexpr double kMaxSmoothingTicks = 16;
 constexpr double kPooledSmoothingTicks = 300;
+/// The share of a node without a recent report. Two maps pass before an overload is corrected, and it slows
+/// all nodes meanwhile.
+constexpr double kUnmeasuredShare = 0.85;
+constexpr Tick kRecentReportCount = 4;
 /// A slowdown by this ratio is not smoothed.
 constexpr double kSuddenSlowdownRatio = 3;
 /// A node that stays this much slower than the median, or than its busier host, is an outlier.
@@ -53,10 +58,17 @@ double NodeCapacities::NodeRecord::get_capacity_limit(Tick tick, Tick time_scale
                   std::exp2(elapsed_ticks / time_scale / kLimitDoublingTicks) / kOutlierRatio);
 }
 
-void NodeCapacities::add_report(const LoadReport& report) {
+std::optional<double> NodeCapacities::compute_time_ratio(const LoadReport& report) {
+  const double typical_speed = median_speed_ * records_[report.node].own_thread_count;
+  const std::optional<double> speed = measure_speed(report);
+  return speed && typical_speed > 0 ? std::optional(typical_speed / *speed) : std::nullopt;
+}
+
+void NodeCapacities::add_report(const LoadReport& report, double time_factor) {
   NodeRecord& record = records_[report.node];
-  record.estimator.add_report(report);
   const LoadReport previous = std::exchange(record.report, report);
+  record.report.completed_cost = std::llround(time_factor * static_cast<double>(report.completed_cost));
+  record.estimator.add_report(record.report);
   // The first report of a map may precede the end of its first round.
   if (report.round_ticks == 0) {
     record.report.peer_count = previous.peer_count;
@@ -90,15 +102,25 @@ void NodeCapacities::update_capacities(const NodeTable& table, Tick tick, Tick t
 
 void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
   const std::vector<PlannerNode>& nodes = table.get_nodes();
+  const auto get_host = [&](size_t index) {
+    return std::ranges::equal_range(table.get_hosts(), table.get_hosts()[index]);
+  };
   std::vector<double> measured;
-  for (const PlannerNode& node : nodes)
-    measured.push_back(records_[node.id].estimator.get_speed(tick_).value_or(0) / node.thread_count);
+  std::vector<double> latest;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    NodeRecord& record = records_[nodes[index].id];
+    const double thread_count = nodes[index].thread_count;
+    record.own_thread_count = get_host(index).size() < kMinPooledNodeCount ? thread_count : 0;
+    measured.push_back(record.estimator.get_speed(tick_).value_or(0) / thread_count);
+    latest.push_back(measure_speed(record.report).value_or(0) / thread_count);
+  }
   const double median = compute_median(measured);
+  median_speed_ = median > 0 ? median : compute_median(latest);
   if (median == 0) return;
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeRecord& record = records_[nodes[index].id];
     const double thread_count = nodes[index].thread_count;
-    const auto host = std::ranges::equal_range(table.get_hosts(), table.get_hosts()[index]);
+    const auto host = get_host(index);
     const bool is_shared = host.size() >= kMinPooledNodeCount;
     const double host_median = compute_median(std::span(measured).subspan(host.front(), host.size()));
     const double expected = is_shared ? std::clamp(host_median, median / 2, median) : median;
@@ -108,7 +130,8 @@ void NodeCapacities::update_speeds(const NodeTable& table, Tick elapsed_ticks) {
     double target = is_pooled ? std::sqrt(host_median / median) : measured[index] / median;
     if (target == 0) target = 1;
     const double smoothing_ticks =
-        is_pooled ? kPooledSmoothingTicks : kSmoothingTicksPerNode * static_cast<double>(nodes.size());
+        is_pooled ? kPooledSmoothingTicks
+                  : std::min(kMaxSmoothingTicks, kSmoothingTicksPerNode * static_cast<double>(nodes.size()));
     const bool is_sudden = is_outlier || (!is_pooled && target * kSuddenSlowdownRatio < record.speed);
     record.speed *=
         std::pow(target / record.speed,
@@ -123,8 +146,10 @@ std::vector<double> NodeCapacities::list_capacities(const NodeTable& table) {
   std::vector<double> capacities;
   for (const PlannerNode& node : table.get_nodes()) {
     const NodeRecord& record = records_[node.id];
+    const bool is_unmeasured =
+        median_speed_ > 0 && record.report.tick + kRecentReportCount * record.report.interval_ticks <= tick_;
     capacities.push_back(std::min(record.speed, record.get_capacity_limit(tick_, time_scale_)) *
-                         node.thread_count);
+                         node.thread_count * (is_unmeasured ? kUnmeasuredShare : 1));
   }
   return capacities;
 }

@@ -11,7 +11,12 @@ namespace throng {
 /// Turns the nodes' load reports into the share of the work that each should get (docs/partitioning.md).
 class NodeCapacities {
  public:
-  void add_report(const LoadReport& report);
+  /// The time per cost in `report` over that of the median node. Absent if either is unknown, or the node
+  /// shares its processors with others.
+  std::optional<double> compute_time_ratio(const LoadReport& report);
+
+  /// A typical machine takes `time_factor` times as long for the cost of `report` as for other cost.
+  void add_report(const LoadReport& report, double time_factor);
 
   /// Takes the reports up to `tick` into account. Time constants are `time_scale` times as long as at the
   /// shortest report interval.
@@ -26,6 +31,8 @@ class NodeCapacities {
  private:
   struct NodeRecord {
     SpeedEstimator estimator;
+    /// Zero while it shares its processors.
+    double own_thread_count = 0;
     /// The latest, without its regions.
     LoadReport report;
     /// Smoothed, per thread, and relative to the median node.
@@ -43,6 +50,8 @@ class NodeCapacities {
 
   std::unordered_map<NodeId, NodeRecord> records_;
   Tick tick_ = 0;
+  /// Cost per microsecond of a thread of the median node; zero while it is unknown.
+  double median_speed_ = 0;
   Tick time_scale_ = 1;
   LoadBalance balance_;
 };

@@ -16,6 +16,8 @@ struct PlannerNode {
   uint32_t thread_count = 1;
   /// Empty without a label.
   std::string zone{};
+  /// Its machine pauses so much that it should be neither owner nor replica.
+  bool is_contended = false;
 
   bool operator==(const PlannerNode&) const = default;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <unordered_map>
 
 namespace throng {
 namespace {
@@ -57,16 +58,21 @@ std::vector<NodeId> find_linked_owners(const RegionMap& own_map, const RegionMap
 
 }  // namespace
 
-bool can_reach_region(const Region& source, const Region& target, const Reach& reach,
-                      const ReadScope& scope) {
-  return get_target_boxes(target, reach, scope).intersects(get_source_boxes(source, reach));
+ReachTest make_reach_test() {
+  return [target_boxes = std::unordered_map<const Region*, TargetBoxes>()](
+             const Region& source, const Region& target, const Reach& reach, const ReadScope& scope) mutable {
+    auto entry = target_boxes.find(&target);
+    if (entry == target_boxes.end())
+      entry = target_boxes.emplace(&target, get_target_boxes(target, reach, scope)).first;
+    return entry->second.intersects(get_source_boxes(source, reach));
+  };
 }
 
 std::vector<uint32_t> find_target_regions(const Region& source, const RegionMap& target_map,
-                                          const Reach& reach, const ReadScope& scope) {
-  return find_linked_regions(target_map, bound_targets(source, reach, scope), [&](const Region& target) {
-    return can_reach_region(source, target, reach, scope);
-  });
+                                          const Reach& reach, const ReadScope& scope,
+                                          const ReachTest& can_reach) {
+  return find_linked_regions(target_map, bound_targets(source, reach, scope),
+                             [&](const Region& target) { return can_reach(source, target, reach, scope); });
 }
 
 std::vector<uint32_t> find_source_regions(const RegionMap& source_map, const TargetBoxes& target,
@@ -77,8 +83,7 @@ std::vector<uint32_t> find_source_regions(const RegionMap& source_map, const Tar
 }
 
 Peers find_peers(const RegionMap& source_map, const RegionMap& target_map, const Reach& reach,
-                 const ReadScope& scope, NodeId node,
-                 const std::function<decltype(can_reach_region)>& can_reach) {
+                 const ReadScope& scope, NodeId node, const ReachTest& can_reach) {
   return {
       find_linked_owners(
           source_map, target_map, node, [&](const Region& own) { return bound_targets(own, reach, scope); },

@@ -16,11 +16,17 @@ struct Peers {
 
 /// Whether an entity that `source` owns at one tick can be owned by `target` at the next, or be needed by it
 /// for `scope`.
-bool can_reach_region(const Region& source, const Region& target, const Reach& reach, const ReadScope& scope);
+using ReachTest = std::function<bool(const Region& source, const Region& target, const Reach& reach,
+                                     const ReadScope& scope)>;
+
+/// It computes each target's boxes once, so all calls must have one reach and scope, and targets that outlive
+/// it.
+ReachTest make_reach_test();
 
 /// The ascending indices of the regions of `target_map` that `source` can reach.
 std::vector<uint32_t> find_target_regions(const Region& source, const RegionMap& target_map,
-                                          const Reach& reach, const ReadScope& scope);
+                                          const Reach& reach, const ReadScope& scope,
+                                          const ReachTest& can_reach = make_reach_test());
 
 /// The ascending indices of the regions of `source_map` that can reach `target`.
 std::vector<uint32_t> find_source_regions(const RegionMap& source_map, const TargetBoxes& target,
@@ -29,7 +35,6 @@ std::vector<uint32_t> find_source_regions(const RegionMap& source_map, const Tar
 /// The peers of `node` in the exchange of a tick under `target_map` that follows a tick under `source_map`.
 /// A test counts the calls of `can_reach`.
 Peers find_peers(const RegionMap& source_map, const RegionMap& target_map, const Reach& reach,
-                 const ReadScope& scope, NodeId node,
-                 const std::function<decltype(can_reach_region)>& can_reach = can_reach_region);
+                 const ReadScope& scope, NodeId node, const ReachTest& can_reach = make_reach_test());
 
 }  // namespace throng

@@ -43,18 +43,26 @@ class Planner {
   Planner(std::shared_ptr<const Domain> domain, PlannerOptions options);
   ~Planner();
 
-  RegionMapPointer plan_initial_map(std::span<const PlannerNode> nodes);
+  /// The round trip time of `timing` determines the first round length.
+  RegionMapPointer plan_initial_map(std::span<const PlannerNode> nodes, const RunTiming& timing = {});
 
   /// The first map of a generation that resumes from a tick stored under `stored_map`. No region
-  /// moves if all owners are in `nodes` and are at least half of them; the next map then restores the
-  /// balance.
+  /// moves if all owners are in `nodes`, and for a new planner are at least half of them; the next map then
+  /// restores the balance.
   RegionMapPointer plan_recovery_map(const RegionMap& stored_map, std::span<const PlannerNode> nodes);
+
+  /// Makes plan_next_map return soon, with a poor map, until the first map of another generation is planned.
+  /// Unlike the other methods, it may be called from any thread.
+  void cancel_searches();
 
   /// Accepts reports made under any earlier map of the generation.
   void add_load_report(const LoadReport& report);
 
   /// As of the last call of plan_next_map that considered a change.
   LoadBalance get_balance() const;
+
+  /// For the log: the size of the map that plan_next_map has just returned, what it changes, and why.
+  const std::string& describe_last_map() const;
 
   /// The successor of the map that this planner returned last, or null when no change is due. `tick` is the
   /// latest committed tick, and the map will take effect about `delay_ticks` later. It may be called at any

@@ -13,11 +13,12 @@ constexpr Tick kMaxPeriodTicks = 1500;
 constexpr uint64_t kAssumedCandidateCount = 150;
 /// The weight of the latest report in Leaf::cost_trend.
 constexpr double kTrendWeight = 0.3;
-/// Per report. Leaf::min_range_cost halves in about 1,200 ticks, so a range with a good shape does not shrink
-/// into one with a bad shape.
-constexpr double kMinRangeCostDecay = 0.997;
+/// Bounds a trend by the change of the weight. Other changes of a cost, such as new batches, do not continue.
+constexpr double kMaxCostPerWeight = 400;
 /// Wider cells are divided in the plane first, so that a building's floors stay together on the curve.
 constexpr int32_t kMaxHalvedSideMm = 1 << 17;
+/// A range that has all floors of a wider square has few ghosts, and a far smaller halo than one floor has.
+constexpr double kMaxNarrowColumnSideMm = 40'000;
 
 double get_volume(const Box3& box) {
   return static_cast<double>(box.max.x - box.min.x) * (box.max.y - box.min.y) * (box.max.z - box.min.z);
@@ -32,6 +33,17 @@ double estimate_cost(uint64_t agent_count, uint64_t spawn_point_count = 0) {
 double scale_cost(const Leaf& leaf, uint32_t weight) {
   if (!leaf.has_load) return estimate_cost(weight);
   return leaf.cost * estimate_cost(weight) / estimate_cost(leaf.weight);
+}
+
+/// Updates the trend, but not the weight.
+void set_cost(Leaf& leaf, double cost, uint32_t weight, Tick tick) {
+  if (tick > leaf.cost_tick) {
+    const double max_change = kMaxCostPerWeight * (static_cast<double>(weight) - leaf.weight);
+    const double change = std::clamp(cost - leaf.cost, std::min(max_change, 0.0), std::max(max_change, 0.0));
+    leaf.cost_trend = std::lerp(leaf.cost_trend, change / (tick - leaf.cost_tick), kTrendWeight);
+  }
+  leaf.cost = cost;
+  leaf.cost_tick = tick;
 }
 
 CellKey get_leaf_key(const Leaf& leaf) {
@@ -76,20 +88,45 @@ bool RegionTree::restore_leaves(const RegionMap& map) {
   return true;
 }
 
-void RegionTree::set_load(const RegionLoad& load, Tick tick, double min_range_cost) {
+double Leaf::forecast_cost(MapLifetime ticks) const {
+  const Tick tick = cost_trend > 0 ? ticks.last_tick : ticks.first_tick;
+  return std::max(cost / 2, cost + cost_trend * (tick - std::min(cost_tick, tick)));
+}
+
+std::span<Leaf> RegionTree::find_leaves(CellKey key) {
+  const std::span<Leaf> leaves = select_descendants(std::span(leaves_), key, get_leaf_key);
+  // The key of a merged ancestor may lie among those of the descendants.
+  return leaves.empty() || get_key_depth(leaves.front().region.key) < get_key_depth(key) ? std::span<Leaf>()
+                                                                                         : leaves;
+}
+
+void RegionTree::set_parent_load(const RegionLoad& load, Tick tick) {
+  const std::span<Leaf> leaves = find_leaves(load.key);
+  if (load.cost == 0 || !std::ranges::all_of(leaves, &Leaf::is_cost_inherited)) return;
+  double cost = 0;
+  for (const Leaf& leaf : leaves) cost += leaf.cost;
+  const double weight_ratio = load.weight / std::max<double>(sum_weights(leaves), 1);
+  for (Leaf& leaf : leaves) {
+    const auto weight = static_cast<uint32_t>(std::lround(leaf.weight * weight_ratio));
+    set_cost(leaf, leaf.cost / cost * static_cast<double>(load.cost), weight, tick);
+    leaf.weight = weight;
+    leaf.entity_count *= weight_ratio;
+  }
+}
+
+void RegionTree::set_load(const RegionLoad& load, Tick tick) {
   Leaf* leaf = find_leaf(load.key);
-  if (leaf == nullptr) return;
+  if (leaf == nullptr) return set_parent_load(load, tick);
   if (load.cost == 0) {
     leaf->cost = scale_cost(*leaf, load.weight);
+    if (leaf->cost_tick != kNoTick) leaf->cost_tick = tick;
   } else {
-    const auto cost = static_cast<double>(load.cost);
-    if (tick > leaf->cost_tick) {
-      leaf->cost_trend += kTrendWeight * ((cost - leaf->cost) / (tick - leaf->cost_tick) - leaf->cost_trend);
-    }
-    leaf->cost = cost;
-    leaf->cost_tick = tick;
+    // The difference from an estimate is no trend.
+    if (std::exchange(leaf->is_cost_inherited, false)) leaf->cost_tick = kNoTick;
+    set_cost(*leaf, static_cast<double>(load.cost), load.weight, tick);
   }
-  leaf->min_range_cost = std::max(min_range_cost, kMinRangeCostDecay * leaf->min_range_cost);
+  leaf->entity_count = std::max(load.entity_count, load.weight);
+  leaf->side_fractions = load.side_fractions;
   leaf->weight = load.weight;
   leaf->has_load = true;
   leaf->proposed_cells = load.proposed_cells;
@@ -111,8 +148,11 @@ Leaf* RegionTree::find_leaf(CellKey key) {
   return leaf != leaves_.end() && leaf->region.key == key ? &*leaf : nullptr;
 }
 
-bool RegionTree::should_halve(const OctreeCell& cell) const {
+bool RegionTree::should_halve(const OctreeCell& cell, uint32_t weight) const {
+  const double column_side_mm =
+      cell.get_side_mm() * std::sqrt(static_cast<double>(node_weight_) / std::max(weight, 1U));
   return cell.is_half_rank(kLowerHalfRank) &&
+         (column_side_mm < kMaxNarrowColumnSideMm || is_within_half(cell.key)) &&
          cell.get_side_mm() <= std::max(kMaxHalvedSideMm, (cell.box.max.z - cell.box.min.z) / 2) &&
          domain_->has_stacked_floors(cell.box);
 }
@@ -122,6 +162,7 @@ void RegionTree::append_leaf(const OctreeCell& cell, Leaf leaf) {
   leaf.region.bounds = domain_->clip_box(cell.box);
   if (leaf.region.bounds.is_empty()) return;
   leaf.region.ranges = domain_->compute_ranges(cell.key, leaf.region.bounds);
+  leaf.side_fractions = measure_side_fractions(leaf.region.bounds, {});
   leaves_.push_back(std::move(leaf));
 }
 
@@ -140,12 +181,13 @@ void RegionTree::append_initial_leaves(const OctreeCell& cell, std::span<const I
   const auto spawn_points = static_cast<uint64_t>(std::llround(spawn_point_count));
   const uint32_t weight = rule.compute_weight(agents, spawn_points);
   if (!rule.should_split(cell, spawn_points > max_spawn_point_count ? UINT64_MAX : weight)) {
-    append_leaf(cell, {{.owner = NodeId(kNoIndex), .replica = NodeId(kNoIndex)},
-                       weight,
-                       estimate_cost(agents, spawn_points)});
+    append_leaf(cell, {.region = {.owner = NodeId(kNoIndex), .replica = NodeId(kNoIndex)},
+                       .weight = weight,
+                       .cost = estimate_cost(agents, spawn_points),
+                       .entity_count = agent_count + spawn_point_count});
     return;
   }
-  for (const OctreeCell& child : cell.list_children(should_halve(cell)))
+  for (const OctreeCell& child : cell.list_children(should_halve(cell, weight)))
     append_initial_leaves(child, overlapping, rule, max_spawn_point_count);
 }
 
@@ -177,7 +219,7 @@ void RegionTree::append_updated_leaves(const OctreeCell& cell, std::span<Leaf> l
 void RegionTree::append_split_leaves(const OctreeCell& cell, const Leaf& parent,
                                      std::span<const CellCount> counts, const TreeUpdate& update) {
   record_split(cell.key, update.tick);
-  const bool is_halved = should_halve(cell);
+  const bool is_halved = should_halve(cell, sum_weights(counts));
   const std::vector<OctreeCell> children = cell.list_children(is_halved);
   const auto is_occupiable = [&](const OctreeCell& half) { return !domain_->clip_box(half.box).is_empty(); };
   // Owners propose no halves, so those share the weight equally until they report.
@@ -189,12 +231,16 @@ void RegionTree::append_split_leaves(const OctreeCell& cell, const Leaf& parent,
         is_halved ? std::span(&half_count, 1) : select_descendants(counts, child.key, &CellCount::key);
     const uint32_t weight = sum_weights(child_counts);
     if (update.split_rule.should_split(child, weight) &&
-        (child_counts.front().key != child.key || should_halve(child))) {
+        (child_counts.front().key != child.key || should_halve(child, weight))) {
       append_split_leaves(child, parent, child_counts, update);
     } else {
       Leaf leaf = {parent.region, weight, scale_cost(parent, weight)};
       leaf.cost_trend = parent.cost_trend * leaf.cost / parent.cost;
-      leaf.min_range_cost = parent.min_range_cost;
+      leaf.cost_tick = parent.cost_tick;
+      leaf.is_cost_inherited = true;
+      leaf.entity_count = parent.entity_count * weight / std::max(parent.weight, 1U);
+      leaf.correction = parent.correction;
+      leaf.time_factor = parent.time_factor;
       append_leaf(child, std::move(leaf));
     }
   }
@@ -202,10 +248,14 @@ void RegionTree::append_split_leaves(const OctreeCell& cell, const Leaf& parent,
 
 void RegionTree::append_merged_leaf(const OctreeCell& cell, std::span<const Leaf> leaves) {
   has_changed_ = true;
-  Leaf merged = {std::ranges::max_element(leaves, {}, &Leaf::cost)->region, sum_weights(leaves)};
+  const Leaf& costliest = *std::ranges::max_element(leaves, {}, &Leaf::cost);
+  Leaf merged = {.region = costliest.region,
+                 .weight = sum_weights(leaves),
+                 .correction = costliest.correction,
+                 .time_factor = costliest.time_factor};
   for (const Leaf& leaf : leaves) {
     merged.cost += leaf.cost;
-    merged.min_range_cost = std::max(merged.min_range_cost, leaf.min_range_cost);
+    merged.entity_count += leaf.entity_count;
     for (CellKey key = get_parent_key(leaf.region.key); key != cell.key; key = get_parent_key(key)) {
       histories_[key].is_merged = true;
     }

@@ -15,22 +15,50 @@ namespace throng {
 /// Siblings merge once they have stayed under the merge threshold for at least this long.
 inline constexpr Tick kMinMergeDelayTicks = 120;
 
+/// How the loads of a location's ranges have differed from the geometry of their borders; see LoadModel.
+struct BorderCorrection {
+  double cost_scale = 1;
+  /// The geometry alone counts an entity for each region that needs it.
+  double count_scale = 0.85;
+  /// PlacementRegion::unexplained_size for a band of 1 mm: by the latest report, and by the recent ones that
+  /// were near the bound on ghosts.
+  double unexplained_size = 0;
+  double remembered_size = 0;
+};
+
+/// The time that a location's counted cost takes on a typical machine, relative to other locations.
+struct TimeFactor {
+  double value = 1;
+  uint32_t sample_count = 0;
+};
+
+/// The ticks in which a planned map is expected to be in effect.
+struct MapLifetime {
+  Tick first_tick = 0;
+  Tick last_tick = 0;
+};
+
 /// A region with its latest load: reported, or inherited through a split or merge.
 struct Leaf {
   Region region;
   uint32_t weight = 0;
   double cost = 0;
-  /// The smoothed change of the cost per tick.
+  /// The smoothed change of the cost per tick, as far as the weight changes with it.
   double cost_trend = 0;
-  /// The tick of the last report that measured the cost; kNoTick before the first.
+  /// The tick that the cost describes; kNoTick before the first report.
   Tick cost_tick = kNoTick;
+  /// Whether the cost is a part of that of the region from which this one was split.
+  bool is_cost_inherited = false;
   /// False from RegionTree::restore_leaves until the region's first report.
   bool has_load = true;
   std::vector<CellCount> proposed_cells;
-  /// The greatest recent estimate of its PlacementProblem::min_range_costs.
-  double min_range_cost = 0;
+  double entity_count = 0;
+  SideFractions side_fractions{};
+  BorderCorrection correction;
+  TimeFactor time_factor;
 
-  double forecast_cost(Tick tick_count) const { return std::max(cost / 2, cost + cost_trend * tick_count); }
+  /// The greatest cost within `ticks`, because the slowest node sets the rate.
+  double forecast_cost(MapLifetime ticks) const;
 };
 
 /// What one RegionTree::update_leaves does.
@@ -61,13 +89,15 @@ class RegionTree {
   /// are not leaves of this octree, as in a reference run.
   bool restore_leaves(const RegionMap& map);
 
-  /// Ignores a region that is no longer a leaf.
-  void set_load(const RegionLoad& load, Tick tick, double min_range_cost);
+  /// Those within the cell `key`; none if a leaf is larger.
+  std::span<Leaf> find_leaves(CellKey key);
 
-  /// For another round length, with which ranges have other halos.
-  void clear_min_range_costs() {
-    for (Leaf& leaf : leaves_) leaf.min_range_cost = 0;
-  }
+  /// Ignores a region that has been merged.
+  void set_load(const RegionLoad& load, Tick tick);
+
+  /// A cell is cut between its floors only if a column of this weight in it would be narrow; always with
+  /// zero.
+  void set_node_weight(uint64_t weight) { node_weight_ = weight; }
 
   /// Splits and merges; returns whether anything changed. Every leaf must have a load.
   bool update_leaves(const TreeUpdate& update);
@@ -80,8 +110,10 @@ class RegionTree {
     bool is_merged = false;
   };
 
+  /// Until its map takes effect, a split region still reports.
+  void set_parent_load(const RegionLoad& load, Tick tick);
   Leaf* find_leaf(CellKey key);
-  bool should_halve(const OctreeCell& cell) const;
+  bool should_halve(const OctreeCell& cell, uint32_t weight) const;
   void append_leaf(const OctreeCell& cell, Leaf leaf);
   void append_initial_leaves(const OctreeCell& cell, std::span<const InitialBlock> blocks,
                              const SplitRule& rule, uint64_t max_spawn_point_count);
@@ -96,6 +128,7 @@ class RegionTree {
   std::vector<Leaf> leaves_;
   /// Of the cells that are or recently were divided.
   std::unordered_map<CellKey, CellHistory> histories_;
+  uint64_t node_weight_ = 0;
   bool has_changed_ = false;
 };
 

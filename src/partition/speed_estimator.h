@@ -7,8 +7,12 @@
 
 namespace throng {
 
-/// Estimates one node's speed from its reports. The estimate ignores single pauses and changes within the
-/// noise, and follows a large lasting change within two reports.
+/// Cost per microsecond; absent if `report` has too little work to measure.
+std::optional<double> measure_speed(const LoadReport& report);
+
+/// Estimates one node's speed from its reports. The estimate counts recurring pauses, ignores a single one
+/// and changes within the noise, and follows a sixfold lasting change within two reports, and any lasting
+/// slowdown too.
 class SpeedEstimator {
  public:
   void add_report(const LoadReport& report);

@@ -70,6 +70,8 @@ class Environment {
   virtual double get_process_cpu_seconds() = 0;
   /// The resident memory of this process, without files and shared memory.
   virtual uint64_t get_process_memory_bytes() = 0;
+  /// Since the machine's start, the mean time for which its hypervisor has withheld a processor.
+  virtual Duration get_stolen_time() = 0;
   virtual void start_timer(Duration delay, std::function<void()> callback) = 0;
 
   /// Queues `message` on this process's stream to (`address`, `channel`), and connects if necessary. A stream
@@ -87,9 +89,12 @@ class Environment {
   /// Runs `task`, which does not throw, on `executor`; then calls `completion` with its wall time.
   virtual void post_task(Executor executor, std::function<void()> task,
                          std::function<void(Duration)> completion) = 0;
-  /// Absent while the executor is idle.
+  /// Returns a function that the workers of the compute pool may call, and that queues `callback`.
+  virtual std::function<void()> make_notifier(std::function<void()> callback) = 0;
+  /// Absent while the executor is idle. The jobs of the compute pool count as a task of Executor::kCompute
+  /// that ends with each call of a notifier.
   virtual std::optional<ComputeTask> get_compute_task(Executor executor = Executor::kCompute) = 0;
-  /// For tasks on Executor::kCompute.
+  /// For tasks on Executor::kCompute, and for the jobs of a shard.
   virtual ThreadPool& get_compute_pool() = 0;
   /// To be called by tasks on `executor`, which is neither kCompute nor kDisk, and whose priority its threads
   /// have.

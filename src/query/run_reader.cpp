@@ -4,6 +4,7 @@
 #include <array>
 #include <future>
 #include <numeric>
+#include <utility>
 
 #include "query/tick_replayer.h"
 #include "storage/indexed_history.h"
@@ -44,10 +45,12 @@ std::vector<Entity> merge_by_id(std::span<const std::vector<Entity>> parts) {
   return entities;
 }
 
-Catalog copy_header(const Catalog& catalog) {
-  const auto& [name, frame, bounds, levels, exit_ids, exit_capacities, door_ids, cohorts, shapes,
-               projected_crs] = catalog;
-  return {name, frame, bounds, levels, exit_ids, exit_capacities, door_ids, cohorts, {}, projected_crs};
+/// `catalog` without its shapes, which are not copied. It leaves `catalog` as it was.
+Catalog copy_header(Catalog& catalog) {
+  std::vector<Catalog::Shape> shapes = std::exchange(catalog.shapes, {});
+  Catalog header = catalog;
+  catalog.shapes = std::move(shapes);
+  return header;
 }
 
 /// `HistoryType` is History or IndexedHistory.
@@ -91,14 +94,10 @@ class HistoryRunReader final : public RunReader {
   }
 
   std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) override {
-    std::vector<TickSummary> summaries;
-    access_history_([&](const HistoryType& history) {
-      for (Tick tick = first_tick; tick < history.get_committed_tick_count() && summaries.size() < max_count;
-           ++tick) {
-        summaries.push_back(history.get_summary(tick));
-      }
-    });
-    return summaries;
+    return read_summaries(first_tick, max_count, true);
+  }
+  std::vector<TickSummary> get_brief_summaries(Tick first_tick, Tick max_count) override {
+    return read_summaries(first_tick, max_count, false);
   }
 
   Layout get_layout(Tick tick) override { return locate_tick(tick).layout; }
@@ -147,6 +146,17 @@ class HistoryRunReader final : public RunReader {
   }
 
  private:
+  std::vector<TickSummary> read_summaries(Tick first_tick, Tick max_count, bool has_tables) {
+    std::vector<TickSummary> summaries;
+    access_history_([&](const HistoryType& history) {
+      for (Tick tick = first_tick; tick < history.get_committed_tick_count() && summaries.size() < max_count;
+           ++tick) {
+        summaries.push_back(history.get_summary(tick, has_tables));
+      }
+    });
+    return summaries;
+  }
+
   struct TickLocation {
     Generation generation{};
     StateSummary state;
@@ -186,7 +196,7 @@ class HistoryRunReader final : public RunReader {
   }
 
   const RunDefinition definition_;
-  const Catalog catalog_;
+  Catalog catalog_;
   const Catalog catalog_header_;
   const Access access_history_;
   const std::shared_ptr<RecordSource> source_;
@@ -194,13 +204,6 @@ class HistoryRunReader final : public RunReader {
 };
 
 }  // namespace
-
-std::vector<DensityCell> RunReader::read_density(Tick tick) {
-  std::vector<DensityCell> cells;
-  for (const Bytes& payload : read_density_records(tick)) decode_density(payload, cells);
-  merge_density_cells(cells);
-  return cells;
-}
 
 EntityDifference RunReader::find_difference(RunReader& other, Tick tick) {
   auto others = std::async(std::launch::async, [&] { return other.read_entities(tick, kEverywhere); });

@@ -51,17 +51,17 @@ class RunReader {
   virtual std::vector<CommitMark> list_commits() = 0;
   /// The committed ticks from `first_tick` on, at most `max_count`.
   virtual std::vector<TickSummary> get_summaries(Tick first_tick, Tick max_count) = 0;
-  /// As get_summaries, but it may leave out the congestion tables, which are most of the bytes.
-  virtual std::vector<TickSummary> get_brief_summaries(Tick first_tick, Tick max_count) {
-    return get_summaries(first_tick, max_count);
-  }
+  /// As get_summaries, but without the congestion tables, which are most of the bytes.
+  virtual std::vector<TickSummary> get_brief_summaries(Tick first_tick, Tick max_count) = 0;
   virtual Layout get_layout(Tick tick) = 0;
   /// The entities in `box`, spawn points included, sorted by ID.
   virtual std::vector<Entity> read_entities(Tick tick, const Box3& box) = 0;
   /// The payloads for decode_density, of a tick that the run's DensityGrid samples.
   virtual std::vector<Bytes> read_density_records(Tick tick) = 0;
   /// Their merged cells.
-  std::vector<DensityCell> read_density(Tick tick);
+  std::vector<DensityCell> read_density(Tick tick) { return merge_record_cells(read_density_records(tick)); }
+  /// Their merged road samples.
+  std::vector<RoadSample> read_roads(Tick tick) { return merge_record_roads(read_density_records(tick)); }
   /// The stored records, as in storage/record_range.h. `ticks` have one generation and are not thinned, and
   /// `regions` are distinct keys with one owner in the layout of the last.
   virtual std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> regions) = 0;

@@ -190,6 +190,10 @@ class RunCopier {
     std::vector<Bytes> ranges;
     try {
       ranges = source_.read_record_ranges(ticks, regions);
+    } catch (const InputError& error) {
+      // The request follows from the source's history, so a recomputation or a deletion has changed that.
+      throw UnavailableError("the history of ticks {} to {} has changed during the copy: {}", first_tick,
+                             last_tick, error.what());
     } catch (const UnavailableError&) {
       if (first_tick == last_tick) throw;
       const Tick middle_tick = first_tick + (last_tick - first_tick) / 2;

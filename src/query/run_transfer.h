@@ -30,7 +30,8 @@ struct TransferStart {
 /// Receives the ticks that the copy has, and those of the source.
 using TransferObserver = std::function<void(Tick copied_tick_count, Tick tick_count)>;
 
-/// `source` commits no further ticks. Throws as its methods and those of `target` do.
+/// `source` commits no further ticks. Throws as its methods and those of `target` do, and UnavailableError if
+/// a recomputation replaces ticks meanwhile. Another attempt needs a new generation.
 void transfer_run(RunReader& source, const TransferStart& start, TransferTarget& target,
                   const TransferObserver& observe_progress);
 

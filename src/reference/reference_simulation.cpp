@@ -1,9 +1,11 @@
 #include "reference/reference_simulation.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "storage/chain.h"
 #include "storage/entity_codec.h"
+#include "world/driving_parameters.h"
 
 namespace throng {
 namespace {
@@ -14,6 +16,16 @@ constexpr size_t kTilesPerThread = 3;
 /// The tiles are rebuilt early when one grows by this factor.
 constexpr size_t kTileGrowthLimit = 3;
 
+/// Bounds the distance from which `entity` is read in the step from `tick`. Traffic reads only at its
+/// decisions, and pedestrians read nothing else that is beyond their interaction range.
+int32_t get_read_range_mm(const Reach& reach, const Entity& entity, Tick tick) {
+  if (!entity.is_wide()) return kInteractionRangeMm;
+  const bool is_traffic =
+      entity.get_kind() == EntityKind::kVehicle || entity.get_kind() == EntityKind::kVehicleSpawnPoint;
+  if (is_decision_tick(tick)) return is_traffic ? reach.wide_range_mm : reach.wide_pedestrian_range_mm;
+  return is_traffic ? reach.wide_pedestrian_range_mm : kInteractionRangeMm;
+}
+
 }  // namespace
 
 ReferenceSimulation::ReferenceSimulation(const Model& model, ThreadPool& pool, bool encodes_deltas,
@@ -21,7 +33,7 @@ ReferenceSimulation::ReferenceSimulation(const Model& model, ThreadPool& pool, b
     : model_(model),
       pool_(pool),
       encodes_deltas_(encodes_deltas),
-      wide_range_mm_(std::max(model.get_reach().wide_range_mm, kInteractionRangeMm)),
+      reach_(model.get_reach()),
       feedback_(model, start ? std::move(start->tables) : EncodedTables()),
       workers_(pool.get_thread_count()) {
   if (!start) {
@@ -57,16 +69,16 @@ void ReferenceSimulation::rebuild_tiles(std::vector<Entity> entities) {
     const std::span<Entity> tile_entities = tiling_->get_entities(index);
     tiles_[index].entities.assign(tile_entities.begin(), tile_entities.end());
     std::ranges::sort(tiles_[index].entities, {}, &Entity::id);
-    for (const Entity& entity : tile_entities) route_entity(index, entity, true);
+    for (const Entity& entity : tile_entities) route_entity(index, summary_.tick, entity, true);
   });
   deliver_transfers();
   for (const Tile& tile : tiles_) tile_size = std::max(tile_size, tile.entities.size());
   tile_size_limit_ = kTileGrowthLimit * tile_size;
 }
 
-bool ReferenceSimulation::route_entity(uint32_t tile, const Entity& entity, bool is_resident) {
+bool ReferenceSimulation::route_entity(uint32_t tile, Tick tick, const Entity& entity, bool is_resident) {
   const Box3& box = tiling_->get_box(tile);
-  const int32_t range_mm = entity.is_wide() ? wide_range_mm_ : kInteractionRangeMm;
+  const int32_t range_mm = get_read_range_mm(reach_, entity, tick);
   if (is_resident && box.get_grown(-range_mm).contains(entity.position)) return true;
   const bool stays = is_resident && box.contains(entity.position);
   tiling_->visit_tiles(make_point_box(entity.position).get_grown(range_mm), [&](uint32_t receiver) {
@@ -87,10 +99,10 @@ void ReferenceSimulation::step_tile(uint32_t index, const CongestionTable& table
   for (uint32_t entity = 0; entity < output.next.size(); ++entity) {
     const bool is_removed = next_removed != output.removed_indices.end() && *next_removed == entity;
     if (is_removed) ++next_removed;
-    if (is_removed || !route_entity(index, output.next[entity], true))
+    if (is_removed || !route_entity(index, summary_.tick + 1, output.next[entity], true))
       worker.departed_indices.push_back(entity);
   }
-  for (const Entity& birth : output.births) route_entity(index, birth, false);
+  for (const Entity& birth : output.births) route_entity(index, summary_.tick + 1, birth, false);
   tile.delta.clear();
   if (encodes_deltas_) encode_changes(tile.entities, output.next, worker.departed_indices, tile.delta);
   remove_entities(output.next, worker.departed_indices);
@@ -124,8 +136,12 @@ void ReferenceSimulation::deliver_transfers() {
 
 void ReferenceSimulation::advance_tick() {
   const CongestionTable& table = *load_table();
-  pool_.run_loop(tiles_.size(),
-                 [&](size_t tile, size_t worker) { step_tile(tile, table, workers_[worker]); });
+  // The largest tiles start first, so that the threads finish together.
+  std::vector<uint32_t> order(tiles_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, std::greater(), [&](uint32_t tile) { return tiles_[tile].state.agent_count; });
+  pool_.run_loop(order.size(),
+                 [&](size_t item, size_t worker) { step_tile(order[item], table, workers_[worker]); });
   const StateSummary previous = summary_.state;
   summary_ = {.tick = summary_.tick + 1, .progress = summary_.progress};
   KeyedSums congestion_sums;

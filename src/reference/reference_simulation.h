@@ -72,13 +72,13 @@ class ReferenceSimulation {
   void step_tile(uint32_t tile, const CongestionTable& table, Worker& worker);
   /// Passes `entity` to the tiles that own or may read it. Returns true if it stays in `tile`, which requires
   /// `is_resident`.
-  bool route_entity(uint32_t tile, const Entity& entity, bool is_resident);
+  bool route_entity(uint32_t tile, Tick tick, const Entity& entity, bool is_resident);
   void deliver_transfers();
 
   const Model& model_;
   ThreadPool& pool_;
   const bool encodes_deltas_;
-  const int32_t wide_range_mm_;
+  const Reach reach_;
   CongestionFeedback feedback_;
   std::optional<Tiling> tiling_;
   Tick tiling_tick_ = 0;

@@ -70,6 +70,15 @@ class CostField {
 
   std::optional<RouteLink> find_link(uint32_t anchor) const;
 
+  /// The entry for `anchor` of a direct-mapped cache of RouteField::find_next_crossing. It holds one more
+  /// than the anchor in the high half, and the result in the low half.
+  std::atomic<uint64_t>& get_crossing_entry(uint32_t anchor) const {
+    constexpr int kEntryBits = 10;
+    return next_crossings_.ensure_value([] {
+      return std::make_unique<std::atomic<uint64_t>[]>(1 << kEntryBits);
+    })[anchor * 0x9E3779B1U >> (32 - kEntryBits)];
+  }
+
   /// Searches, unless it has, so that reads in its area need not.
   void solve_area() const;
 
@@ -98,6 +107,7 @@ class CostField {
   mutable std::atomic<bool> is_whole_ = false;
   /// The result of list_next_anchors, once a slice is encoded from `entry_costs_`.
   LazyPointer<std::vector<uint32_t>> next_anchors_;
+  LazyPointer<std::atomic<uint64_t>[]> next_crossings_;
   /// By patch: its range of `slice_costs_`, or null.
   PagedArray<std::atomic<const uint32_t*>> patch_costs_;
   /// Guards the members below.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "routing/patch_visibility.h"
+#include "routing/prefetch_task.h"
 
 namespace throng {
 
@@ -59,6 +60,9 @@ struct PatchLayout {
   std::span<const SteeringVertex> get_cell_corners(uint32_t cell_index) const {
     return std::span(corners).first(corner_offsets[cell_index + 1]).subspan(corner_offsets[cell_index]);
   }
+
+  /// Prefetches the members that steering reads.
+  [[gnu::always_inline]] void prefetch_header() const { prefetch_objects(origin, nodes); }
 
   Point2 origin;
   uint32_t first_port = 0;

@@ -33,6 +33,12 @@ class CellRoutes {
   /// `position` is in the cell. The result has no window when there is no route.
   Start find_start(const Point2& position) const;
 
+  /// Prefetches what find_start reads, and with `has_corners` the corners.
+  [[gnu::always_inline]] void prefetch_tables(bool has_corners) const {
+    prefetch_bytes(groups_.data(), std::span(groups_).size_bytes());
+    if (has_corners) prefetch_bytes(corners_.data(), corners_.size_bytes());
+  }
+
  private:
   static constexpr size_t kLaneCount = 4;
   using Floats = float __attribute__((vector_size(kLaneCount * sizeof(float))));
@@ -92,6 +98,9 @@ class PatchRoutes {
   /// The least cost from any port, or kInfiniteCost when the patch has no route.
   uint32_t get_base_cost() const { return base_cost_; }
   bool has_route() const { return base_cost_ != kInfiniteCost; }
+
+  /// Holds the result of get_cell_routes for the cell with CellSlot::index `cell_index`.
+  const LazyPointer<CellRoutes>& get_cell_pointer(uint32_t cell_index) const { return cells_[cell_index]; }
 
   /// Built on first use. Thread-safe.
   const CellRoutes& get_cell_routes(const Mesh& mesh, const RouteGraph& graph, uint32_t cell) const {

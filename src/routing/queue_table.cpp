@@ -6,11 +6,13 @@
 #include <cmath>
 #include <utility>
 
+#include "routing/lazy_pointer.h"
 #include "routing/route_graph.h"
 
 // The bytes are varints. Two lists of tolls come first, each after its size: those in force and the announced
-// ones. A toll is the increment of the passage, then its cost. Each row follows: the increment of the
-// passage, the number of bins, and each bin's cost.
+// ones. A toll is the increment of the passage, then its cost. Each page that has rows follows: the
+// increment of its last row's passage, its size, and its rows. A row is the increment of the passage, at
+// first from the start of the page, the number of bins, and each bin's cost.
 
 namespace throng {
 namespace {
@@ -30,6 +32,7 @@ constexpr uint32_t kMaxCost = 200000000;
 /// Shorter queues are left out of the rows, and of the tolls.
 constexpr float kMinRowWait = 1000;
 constexpr uint32_t kMinToll = 2000;
+constexpr uint32_t kPagePassageCount = 512;
 
 /// The bins widen with the distance.
 float get_bin_start(uint32_t bin) {
@@ -46,7 +49,8 @@ float advance_boundary_cost(float start_cost, uint32_t bin, uint64_t encoded_bin
 }
 
 uint64_t encode_cost(float cost) {
-  return std::lround(std::min<float>(cost, kMaxCost) / kCostUnit);
+  // Equal to std::lround, without its call.
+  return (static_cast<uint32_t>(2 * (std::min<float>(cost, kMaxCost) / kCostUnit)) + 1) / 2;
 }
 
 /// The time until the pedestrians in a bin have passed at `capacity`, or the time of walking through it at
@@ -67,8 +71,10 @@ struct EncodedRow {
   float max_wait = 0;
 };
 
-EncodedRow encode_row(std::span<const KeyedSums::Entry> sums, float capacity) {
-  EncodedRow row;
+/// Overwrites `row`.
+void encode_row(std::span<const KeyedSums::Entry> sums, float capacity, EncodedRow& row) {
+  row.bin_costs.clear();
+  row.max_wait = 0;
   float cost = 0;
   for (const auto& [key, sum] : sums) {
     const uint32_t bin = key % kBinCount;
@@ -80,8 +86,38 @@ EncodedRow encode_row(std::span<const KeyedSums::Entry> sums, float capacity) {
     row.bin_costs.push_back(bin_cost);
     row.max_wait = std::max(row.max_wait, wait);
   }
-  return row;
 }
+
+/// Encodes ascending rows as pages.
+class PageWriter {
+ public:
+  void add_row(uint64_t passage, std::span<const uint64_t> bin_costs) {
+    if (passage / kPagePassageCount != last_passage_ / kPagePassageCount) finish_page();
+    append_varint(rows_, rows_.empty() ? passage % kPagePassageCount : passage - last_passage_);
+    last_passage_ = passage;
+    append_varint(rows_, bin_costs.size());
+    for (const uint64_t cost : bin_costs) append_varint(rows_, cost);
+  }
+
+  Bytes take_pages() {
+    finish_page();
+    return std::move(pages_);
+  }
+
+ private:
+  void finish_page() {
+    if (rows_.empty()) return;
+    append_varint(pages_, last_passage_ - std::exchange(last_page_passage_, last_passage_));
+    append_varint(pages_, rows_.size());
+    append_bytes(pages_, rows_);
+    rows_.clear();
+  }
+
+  Bytes pages_;
+  Bytes rows_;
+  uint64_t last_passage_ = 0;
+  uint64_t last_page_passage_ = 0;
+};
 
 /// Advances `passage` by the next increment of `reader`.
 void read_passage(ByteReader& reader, size_t passage_count, uint64_t& passage) {
@@ -152,21 +188,19 @@ void add_queue_sample(uint32_t passage, uint32_t distance, float speed_share, ui
 
 Bytes encode_queue_table(std::span<const KeyedSums::Entry> sums, std::span<const float> capacities,
                          ByteSpan previous_bytes, TollUpdate toll_update) {
-  Bytes rows;
+  PageWriter writer;
   TollList tolls;
-  uint64_t last_row_passage = 0;
+  EncodedRow row;
   while (!sums.empty()) {
     const uint64_t passage = sums.front().key >> kBinBits;
     if (passage >= capacities.size())
       throw CorruptDataError("a queue sum names passage {} of {}", passage, capacities.size());
     const auto end = std::ranges::find_if(
         sums, [&](const KeyedSums::Entry& entry) { return entry.key >> kBinBits != passage; });
-    const EncodedRow row = encode_row({sums.begin(), end}, capacities[passage]);
+    encode_row({sums.begin(), end}, capacities[passage], row);
     sums = {end, sums.end()};
     if (row.max_wait < kMinRowWait) continue;
-    append_varint(rows, passage - std::exchange(last_row_passage, passage));
-    append_varint(rows, row.bin_costs.size());
-    for (const uint64_t cost : row.bin_costs) append_varint(rows, cost);
+    writer.add_row(passage, row.bin_costs);
     tolls.push_back(
         {static_cast<uint32_t>(passage), static_cast<uint32_t>(std::min<float>(row.max_wait, kMaxCost))});
   }
@@ -188,8 +222,9 @@ Bytes encode_queue_table(std::span<const KeyedSums::Entry> sums, std::span<const
     append_varint(bytes, list.size());
     append_bytes(bytes, list);
   }
-  if (rows.empty() && bytes == Bytes{0, 0}) return {};
-  append_bytes(bytes, rows);
+  const Bytes pages = writer.take_pages();
+  if (pages.empty() && bytes == Bytes{0, 0}) return {};
+  append_bytes(bytes, pages);
   return bytes;
 }
 
@@ -199,39 +234,88 @@ std::vector<uint32_t> decode_tolls(ByteSpan bytes, size_t passage_count) {
   return tolls;
 }
 
+struct QueueTable::DecodedPage {
+  /// Tells which of kBlockSize consecutive passages have a row.
+  struct RowBlock {
+    uint32_t row_mask = 0;
+    /// The index of the first of those rows.
+    uint32_t first_row = 0;
+  };
+  static constexpr uint32_t kBlockSize = 32;
+
+  explicit DecodedPage(ByteSpan bytes) {
+    ByteReader reader(bytes);
+    boundary_costs.reserve(bytes.size());
+    for (uint64_t offset = 0; !reader.get_remaining().empty();) {
+      const uint64_t last_offset = offset;
+      read_passage(reader, kPagePassageCount, offset);
+      if (!row_offsets.empty() && offset <= last_offset)
+        throw CorruptDataError("a page of the queue table has passage {} after {}", offset, last_offset);
+      const uint64_t bin_count = reader.read_varint();
+      if (bin_count > kBinCount) throw CorruptDataError("a row of the queue table has {} bins", bin_count);
+      RowBlock& block = row_blocks[offset / kBlockSize];
+      if (block.row_mask == 0) block.first_row = row_offsets.size();
+      block.row_mask |= 1U << (offset % kBlockSize);
+      row_offsets.push_back(boundary_costs.size());
+      boundary_costs.push_back(0);
+      for (uint32_t bin = 0; bin < bin_count; ++bin)
+        boundary_costs.push_back(
+            advance_boundary_cost(boundary_costs.back(), bin, read_encoded_cost(reader)));
+    }
+    row_offsets.push_back(boundary_costs.size());
+  }
+
+  /// Empty if the passage at `offset` in the page has no row.
+  std::span<const float> find_row(uint32_t offset) const {
+    const RowBlock& block = row_blocks[offset / kBlockSize];
+    const uint32_t bit = 1U << (offset % kBlockSize);
+    if ((block.row_mask & bit) == 0) return {};
+    const uint32_t row = block.first_row + std::popcount(block.row_mask & (bit - 1));
+    return std::span(boundary_costs).first(row_offsets[row + 1]).subspan(row_offsets[row]);
+  }
+
+  std::array<RowBlock, kPagePassageCount / kBlockSize> row_blocks{};
+  /// Row i is `boundary_costs` from row_offsets[i] up to the next offset.
+  std::vector<uint32_t> row_offsets;
+  /// The cost, walking included, of passing from each boundary of the distance bins.
+  std::vector<float> boundary_costs;
+};
+
+struct QueueTable::Pages {
+  struct Page {
+    /// Within `bytes`.
+    ByteSpan rows;
+    LazyPointer<DecodedPage> decoded;
+  };
+
+  Pages(ByteSpan page_bytes, size_t passage_count)
+      : bytes(page_bytes.begin(), page_bytes.end()), pages(passage_count / kPagePassageCount + 1) {
+    ByteReader reader(bytes);
+    for (uint64_t last_passage = 0; !reader.get_remaining().empty();) {
+      read_passage(reader, passage_count, last_passage);
+      pages[last_passage / kPagePassageCount].rows = reader.read_bytes(reader.read_varint());
+    }
+  }
+
+  const Bytes bytes;
+  std::vector<Page> pages;
+};
+
 QueueTable::QueueTable(ByteSpan bytes, size_t passage_count) {
   ByteReader reader(bytes);
   append_bytes(toll_bytes, read_toll_bytes(reader));
   append_bytes(announced_toll_bytes, read_toll_bytes(reader));
-  if (reader.get_remaining().empty()) return;
-  row_blocks_.resize(passage_count / kBlockSize + 1);
-  for (uint64_t passage = 0; !reader.get_remaining().empty();) {
-    const uint64_t last_passage = passage;
-    read_passage(reader, passage_count, passage);
-    if (!row_offsets_.empty() && passage <= last_passage)
-      throw CorruptDataError("the queue table has passage {} after {}", passage, last_passage);
-    const uint64_t bin_count = reader.read_varint();
-    if (bin_count > kBinCount) throw CorruptDataError("a row of the queue table has {} bins", bin_count);
-    RowBlock& block = row_blocks_[passage / kBlockSize];
-    if (block.row_mask == 0) block.first_row = row_offsets_.size();
-    block.row_mask |= 1U << (passage % kBlockSize);
-    row_offsets_.push_back(boundary_costs_.size());
-    boundary_costs_.push_back(0);
-    for (uint32_t bin = 0; bin < bin_count; ++bin)
-      boundary_costs_.push_back(
-          advance_boundary_cost(boundary_costs_.back(), bin, read_encoded_cost(reader)));
-  }
-  row_offsets_.push_back(boundary_costs_.size());
+  if (!reader.get_remaining().empty())
+    pages_ = std::make_shared<const Pages>(reader.get_remaining(), passage_count);
 }
 
 float QueueTable::compute_wait(uint32_t passage, float distance) const {
-  if (row_blocks_.empty()) return 0;
-  const RowBlock& block = row_blocks_[passage / kBlockSize];
-  const uint32_t bit = 1U << (passage % kBlockSize);
-  if ((block.row_mask & bit) == 0) return 0;
-  const uint32_t row = block.first_row + std::popcount(block.row_mask & (bit - 1));
+  if (pages_ == nullptr) return 0;
+  const Pages::Page& page = pages_->pages[passage / kPagePassageCount];
   const std::span<const float> costs =
-      std::span(boundary_costs_).first(row_offsets_[row + 1]).subspan(row_offsets_[row]);
+      page.decoded.ensure_value([&] { return std::make_unique<DecodedPage>(page.rows); })
+          ->find_row(passage % kPagePassageCount);
+  if (costs.empty()) return 0;
   const uint32_t bin = find_bin(distance);
   if (bin + 1 >= costs.size()) return std::max(costs.back() - distance, 0.0F);
   const float share = (distance - get_bin_start(bin)) / (get_bin_start(bin + 1) - get_bin_start(bin));

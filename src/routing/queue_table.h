@@ -38,8 +38,8 @@ Bytes encode_queue_table(std::span<const KeyedSums::Entry> sums, std::span<const
 /// Throws CorruptDataError.
 std::vector<uint32_t> decode_tolls(ByteSpan bytes, size_t passage_count);
 
-/// How long pedestrians wait in front of each passage, as costs. Its size follows the number of queues, not
-/// that of the passages.
+/// How long pedestrians wait in front of each passage, as costs. It decodes the rows of a page of
+/// consecutive passages on their first read, since a node reads few of them. Thread-safe.
 class QueueTable {
  public:
   /// Without queues.
@@ -47,9 +47,9 @@ class QueueTable {
   /// Throws CorruptDataError.
   QueueTable(ByteSpan bytes, size_t passage_count);
 
-  bool is_empty() const { return row_offsets_.empty() && toll_bytes.empty(); }
+  bool is_empty() const { return pages_ == nullptr && toll_bytes.empty(); }
 
-  /// The wait of a pedestrian whose route to `passage` costs `distance`.
+  /// The wait of a pedestrian whose route to `passage` costs `distance`. Throws CorruptDataError.
   float compute_wait(uint32_t passage, float distance) const;
 
   /// The encoded tolls; empty when all are zero.
@@ -65,19 +65,11 @@ class QueueTable {
   std::vector<QueueTable> initial_rounds;
 
  private:
-  /// Tells which of kBlockSize consecutive passages have a row.
-  struct RowBlock {
-    uint32_t row_mask = 0;
-    /// The index of the first of those rows.
-    uint32_t first_row = 0;
-  };
-  static constexpr uint32_t kBlockSize = 32;
+  struct DecodedPage;
+  struct Pages;
 
-  /// Both are empty when nobody waits. Row i is `boundary_costs_` from row_offsets_[i] up to the next offset.
-  std::vector<RowBlock> row_blocks_;
-  std::vector<uint32_t> row_offsets_;
-  /// The cost, walking included, of passing from each boundary of the distance bins.
-  std::vector<float> boundary_costs_;
+  /// Null when nobody waits.
+  std::shared_ptr<const Pages> pages_;
 };
 
 }  // namespace throng

@@ -109,8 +109,9 @@ class RouteCache {
   /// That of each of `destinations_`, then an unbounded one for all others.
   std::deque<FieldArea> areas_;
   RouteStates states_;
-  ExpiringMap<RoutesKey, PatchLayout, 300> layouts_;
-  ExpiringMap<RoutesKey, StateValues<PatchRoutes>, 300> routes_;
+  /// These two outlast the interval in which a RouteView does not report its uses.
+  ExpiringMap<RoutesKey, PatchLayout, 800> layouts_;
+  ExpiringMap<RoutesKey, StateValues<PatchRoutes>, 800> routes_;
   /// Kept until slow walkers have reached their next patch.
   ExpiringMap<RoutesKey, StateValues<OnwardRoutes>, 6000> free_routes_;
   StateValues<std::vector<float>> capacities_;

@@ -47,7 +47,8 @@ inline bool is_passable(const RouteQuery& query, const Anchor& anchor, uint32_t 
       query.graph.passages[anchor.passage].is_inner_cross_section == 0)
     return false;
   return (destination.is_squeezing ? anchor.squeeze_gap_mm : anchor.gap_mm) >= destination.min_gap_mm &&
-         !query.state.is_closed(anchor.connector_closable);
+         !(destination.is_step_free && anchor.has_steps != 0) &&
+         !query.graph.is_gate_closed(anchor, query.state);
 }
 
 /// `entry_cost` is that beyond the gate of `anchor`; 0 stands for an arrival, and is kept.
@@ -93,6 +94,9 @@ class BucketQueue {
     return item.patch;
   }
 
+  /// Reuses the memory of the pushes so far. The queue must be empty.
+  void release_items() { items_.clear(); }
+
   /// Calls `visit(patch)` for each push so far.
   void visit_pushed_patches(auto&& visit) const {
     for (const Item& item : items_) visit(item.patch);
@@ -115,6 +119,51 @@ class BucketQueue {
   std::vector<Item> items_;
   uint32_t front_ = 0;
   size_t size_ = 0;
+};
+
+/// Holds the patches that a search reaches beyond its current band of costs. A search of a large graph has a
+/// front all over it, so it takes one part of the band's patches at a time to the end of the band. That keeps
+/// its reads in the cache, and repeats only the work where the parts meet.
+class BandQueue {
+ public:
+  /// The band's costs are below it.
+  uint32_t get_end_cost() const {
+    return std::min<uint64_t>(uint64_t{next_band_} << kBandBits, kInfiniteCost);
+  }
+
+  /// No patch that it holds has a lower cost.
+  uint32_t get_front_cost() const {
+    if (next_index_ < patches_.size()) return (next_band_ - 1) << kBandBits;
+    return next_band_ < bands_.size() ? get_end_cost() : kInfiniteCost;
+  }
+
+  /// `cost` is at least get_end_cost().
+  void push_patch(uint32_t patch, uint32_t cost) {
+    const uint32_t band = cost >> kBandBits;
+    if (band >= bands_.size()) bands_.resize(band + 1);
+    bands_[band].push_back(patch);
+  }
+
+  /// Patches with close indices, of the current band or else of the next. It must hold some.
+  std::span<const uint32_t> take_part() {
+    while (next_index_ == patches_.size()) {
+      patches_ = std::move(bands_[next_band_++]);
+      next_index_ = 0;
+      if (patches_.size() > kPartSize) std::ranges::sort(patches_);
+    }
+    const size_t size = std::min(kPartSize, patches_.size() - next_index_);
+    return std::span(patches_).subspan(std::exchange(next_index_, next_index_ + size), size);
+  }
+
+ private:
+  static constexpr int kBandBits = 19;
+  static constexpr size_t kPartSize = 512;
+
+  std::vector<std::vector<uint32_t>> bands_;
+  uint32_t next_band_ = 0;
+  /// Of the current band, and the first of them that is not taken yet.
+  std::vector<uint32_t> patches_;
+  size_t next_index_ = 0;
 };
 
 /// The arrays of a search.
@@ -140,8 +189,9 @@ struct SearchGoal {
 /// A label-correcting search backwards from a destination; its queue holds whole patches.
 class BackwardSearch {
  public:
-  BackwardSearch(const RouteQuery& query, SearchLabels& labels)
-      : query_(query), graph_(query.graph), labels_(labels) {
+  /// `has_bands` suits a search of the whole graph, and rules out reset_labels.
+  BackwardSearch(const RouteQuery& query, SearchLabels& labels, bool has_bands)
+      : query_(query), graph_(query.graph), labels_(labels), band_end_cost_(has_bands ? 0 : kInfiniteCost) {
     labels.resize_arrays(graph_);
   }
 
@@ -152,7 +202,7 @@ class BackwardSearch {
   }
 
   /// All smaller entry costs are final. It is kInfiniteCost when the search is complete.
-  uint32_t get_front_cost() const { return queue_.get_front_cost(); }
+  uint32_t get_front_cost() const { return std::min(queue_.get_front_cost(), bands_.get_front_cost()); }
 
   /// From now on, a cost is passed on only if it can matter for one of `goals`, which outlive the search.
   /// With none, every cost is.
@@ -170,9 +220,10 @@ class BackwardSearch {
   /// Expands the next patch, and others of its bucket up to `max_count` in all. Each loop prefetches what the
   /// next one reads, so that the cache misses of a large graph overlap.
   void expand_patches(size_t max_count) {
-    const uint32_t front_cost = get_front_cost();
+    const uint32_t front_cost = queue_.get_front_cost();
+    if (front_cost == kInfiniteCost) return queue_next_part();
     expansions_.clear();
-    for (size_t count = 0; count < max_count && get_front_cost() == front_cost; ++count) {
+    for (size_t count = 0; count < max_count && queue_.get_front_cost() == front_cost; ++count) {
       const uint32_t index = queue_.pop_patch();
       if (BucketQueue::is_earlier_bucket(front_cost, labels_.pending_costs[index])) continue;
       labels_.pending_costs[index] = kInfiniteCost;
@@ -248,7 +299,17 @@ class BackwardSearch {
     uint32_t& pending_cost = labels_.pending_costs[patch];
     if (!BucketQueue::is_earlier_bucket(cost, pending_cost)) return;
     pending_cost = cost;
-    queue_.push_patch(patch, cost);
+    cost < band_end_cost_ ? queue_.push_patch(patch, cost) : bands_.push_patch(patch, cost);
+  }
+
+  void queue_next_part() {
+    const std::span<const uint32_t> patches = bands_.take_part();
+    band_end_cost_ = bands_.get_end_cost();
+    queue_.release_items();
+    for (const uint32_t patch : patches) {
+      if (const uint32_t cost = labels_.pending_costs[patch]; cost < band_end_cost_)
+        queue_.push_patch(patch, cost);
+    }
   }
 
   /// Relaxes the anchors of the patch that `index` leaves, whose twin has `entry_cost`.
@@ -275,7 +336,11 @@ class BackwardSearch {
   const RouteQuery& query_;
   const RouteGraph& graph_;
   SearchLabels& labels_;
+  /// It has the patches whose costs are below `band_end_cost_`, apart from the parts that `bands_` still
+  /// holds.
   BucketQueue queue_;
+  BandQueue bands_;
+  uint32_t band_end_cost_;
   std::span<const SearchGoal> goals_;
   /// Of the current call of expand_patches.
   std::vector<Expansion> expansions_;
@@ -287,7 +352,7 @@ std::optional<std::vector<PortRoute>> search_passage(const RouteQuery& query, ui
                                                      bool is_direct) {
   thread_local SearchLabels labels;
   const RouteGraph& graph = query.graph;
-  BackwardSearch search(query, labels);
+  BackwardSearch search(query, labels, false);
   for (const uint32_t anchor : graph.get_passage_anchors(query.destination.index))
     search.add_arrival(graph.anchors[anchor].twin);
   const RouteField field(query, labels.entry_costs);
@@ -333,7 +398,7 @@ std::optional<std::vector<PortRoute>> search_passage(const RouteQuery& query, ui
 /// Searches until it is complete, or until `is_sufficient(labels, front_cost)`.
 EntryCosts search_destination(const World& world, const RouteQuery& query, auto&& is_sufficient) {
   SearchLabels labels;
-  BackwardSearch search(query, labels);
+  BackwardSearch search(query, labels, true);
   for (const uint32_t anchor : list_destination_anchors(world, query)) search.add_arrival(anchor);
   while (search.get_front_cost() != kInfiniteCost && !is_sufficient(labels, search.get_front_cost()))
     search.expand_patches(kPatchBatchSize);
@@ -470,8 +535,16 @@ uint32_t RouteField::find_next_anchor(uint32_t anchor) const {
 }
 
 uint32_t RouteField::find_next_crossing(uint32_t anchor) const {
+  // All who review one passage follow the same routes beyond it.
+  const uint64_t tag = uint64_t{anchor + 1} << 32;
+  std::atomic<uint64_t>* const entry = field_ != nullptr ? &field_->get_crossing_entry(anchor) : nullptr;
+  if (entry != nullptr) {
+    if (const uint64_t crossing = entry->load(std::memory_order_relaxed) ^ tag; crossing <= UINT32_MAX)
+      return crossing;
+  }
   anchor = find_next_anchor(anchor);
   while (anchor != kNoIndex && !is_crossing(anchor)) anchor = find_next_anchor(anchor);
+  if (entry != nullptr) entry->store(tag | anchor, std::memory_order_relaxed);
   return anchor;
 }
 

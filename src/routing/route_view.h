@@ -34,22 +34,35 @@ class RouteView {
 
   /// Without `has_tolls`, they ignore the tolls of get_table().
   const OnwardRoutes& get_onward_routes(const RouteTarget& destination, bool has_tolls);
+  /// The result of compute_lift_costs.
+  const std::vector<uint32_t>& get_lift_costs(const RouteTarget& destination);
   /// An element of compute_passage_capacities.
   float get_capacity(uint32_t passage);
 
+  /// An element of a hash table of routes.
+  struct Slot {
+    RoutesKey key;
+    const PatchRoutes* routes = nullptr;
+  };
+
+  /// The slot that find_routes reads first.
+  const Slot& get_first_slot(const RouteTarget& destination, uint32_t patch) const {
+    return slots_[compute_first_index({destination.get_key(), patch})];
+  }
+
+  /// Null unless get_routes has loaded them.
+  const PatchRoutes* find_routes(const RouteTarget& destination, uint32_t patch) const {
+    return slots_[find_slot_index({destination.get_key(), patch})].routes;
+  }
+
   const PatchRoutes& get_routes(const RouteTarget& destination, uint32_t patch) {
-    const PatchRoutes* routes = find_patch_slot({destination.get_key(), patch}).value;
+    const PatchRoutes* routes = find_routes(destination, patch);
     return routes != nullptr ? *routes : load_routes(destination, patch);
   }
 
   const CellRoutes& get_cell_routes(const RouteTarget& destination, uint32_t cell) {
-    const RoutesKey key = {destination.get_key(), cell};
-    Slot<CellRoutes>& slot = cell_slots_[key.compute_hash() >> (64 - kSlotBits)];
-    if (slot.key != key) [[unlikely]] {
-      const PatchRoutes& routes = get_routes(destination, get_graph().cell_slots[cell].patch);
-      slot = {key, &routes.get_cell_routes(get_mesh(), get_graph(), cell)};
-    }
-    return *slot.value;
+    return get_routes(destination, get_graph().cell_slots[cell].patch)
+        .get_cell_routes(get_mesh(), get_graph(), cell);
   }
 
   /// The first leg of the cheapest route from `position` in `cell`, and the routes that it belongs to.
@@ -69,28 +82,37 @@ class RouteView {
     return closed_doors_->is_line_blocked(get_mesh().cells[cell].surface, from, to);
   }
 
+  /// Whether the straight way from `from`, which is in `cell`, to `to` enters a patch that a hazard blocks.
+  bool crosses_hazard(uint32_t cell, const Point2& from, const Point2& to) const {
+    return !graph_->patch_hazards.empty() && enters_blocked_patch(cell, from, to);
+  }
+
  private:
-  static constexpr int kSlotBits = 12;
-  static constexpr Tick kReleaseIntervalTicks = 128;
+  /// Whether a hazard has reached the whole patch of `cell`.
+  bool is_sealed(uint32_t cell) const {
+    return !graph_->patch_hazards.empty() &&
+           state_->is_closed(graph_->patch_hazards[graph_->cell_slots[cell].patch].last_closable);
+  }
 
-  template <typename Value>
-  struct Slot {
-    RoutesKey key;
-    const Value* value = nullptr;
-  };
+  bool enters_blocked_patch(uint32_t cell, const Point2& from, const Point2& to) const;
 
-  /// The slot that has `key`, or the empty one that it would take.
-  Slot<PatchRoutes>& find_patch_slot(const RoutesKey& key) {
-    const size_t mask = patch_slots_.size() - 1;
-    size_t index = key.compute_hash() >> 32 & mask;
-    while (patch_slots_[index].key != key && patch_slots_[index].value != nullptr) index = (index + 1) & mask;
-    return patch_slots_[index];
+  static constexpr size_t kMinSlotCount = 4096;
+  static constexpr Tick kReleaseIntervalTicks = 512;
+
+  size_t compute_first_index(const RoutesKey& key) const { return key.compute_hash() >> 32 & slot_mask_; }
+
+  /// Of the slot that has `key`, or of the empty one that it would take.
+  size_t find_slot_index(const RoutesKey& key) const {
+    size_t index = compute_first_index(key);
+    while (slots_[index].key != key && slots_[index].routes != nullptr) index = (index + 1) & slot_mask_;
+    return index;
   }
 
   const PatchRoutes& load_routes(const RouteTarget& destination, uint32_t patch);
   /// A walker on the line of a closed door can be in a cell on the door's other side. Its route then starts a
   /// few millimetres from the line, on its own side. Likewise, that of a walker in the strip between a wall
-  /// and an exit or a zone starts in that area. The start is empty for any other walker.
+  /// and an exit or a zone starts in that area, and that of one on the outline of a hazard starts outside it.
+  /// The start is empty for any other walker.
   std::pair<const CellRoutes*, CellRoutes::Start> find_start_beside_door(const RouteTarget& destination,
                                                                          uint32_t cell,
                                                                          const Point2& position);
@@ -110,15 +132,16 @@ class RouteView {
   Tick first_tick_ = 0;
   Tick tick_ = 0;
   /// A hash table of `routes_` with linear probing. Its size is a power of two, and it is at most half full.
-  std::vector<Slot<PatchRoutes>> patch_slots_;
-  /// A direct-mapped cache, whose keys hold a cell instead of a patch.
-  std::vector<Slot<CellRoutes>> cell_slots_;
+  std::vector<Slot> slots_;
+  size_t slot_mask_ = 0;
   /// Owns all routes that were loaded since the last release.
   std::vector<std::shared_ptr<const PatchRoutes>> routes_;
   std::shared_ptr<const TolledRoutes> tolled_routes_;
   /// By the key of the destination, plus 1 under `tolled_routes_`.
   std::unordered_map<uint64_t, std::shared_ptr<const OnwardRoutes>> onward_routes_;
   std::shared_ptr<const std::vector<float>> capacities_;
+  /// By the key of the destination.
+  std::unordered_map<uint64_t, std::vector<uint32_t>> lift_costs_;
 };
 
 /// The first open exit of `exit_set` that contains `position` in `cell`, unless that is in front of a closed

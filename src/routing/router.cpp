@@ -6,7 +6,9 @@
 #include <utility>
 
 #include "entity/congestion_schedule.h"
+#include "routing/due_pedestrians.h"
 #include "routing/route_decision.h"
+#include "routing/route_readers.h"
 #include "routing/zone_position.h"
 
 namespace throng {
@@ -23,16 +25,14 @@ constexpr std::array<uint32_t, 4> kCrowdingThresholds = {0, 4, 10, 20};
 /// The neighbour counts at which RouteState::is_enclosed ends and begins.
 constexpr std::array<uint32_t, 2> kEnclosedCounts = {55, 70};
 
-/// A pedestrian notices within this many ticks that it has crossed its passage.
-constexpr Tick kPassageCheckTicks = 16;
-/// At one in this many of those checks, staggered by ID, it reviews its passage; a power of two.
-constexpr uint32_t kChecksPerReview = 8;
-/// In a world with so many agents, those in a dense crowd take only one in kThinningFactor of the samples and
-/// reviews. Queues there hold thousands and last for minutes. The factor is a power of two.
+static_assert(kPassageCheckTicks == 1 << kStalledIntervalExponent);
+/// At one in this many checks of its passage, a pedestrian reviews it: as often as it is always revised.
+constexpr uint32_t kChecksPerReview = (1 << kMaxIntervalExponent) / kPassageCheckTicks;
+/// In a world with so many agents, pedestrians take only one in kThinningFactor of the samples, and in a
+/// dense crowd of the reviews. Queues there hold thousands and last for minutes. Lone walkers do from
+/// kMinLargeAgentCount on. The factor is a power of two.
 constexpr uint32_t kMinThinnedAgentCount = 500000;
 constexpr uint32_t kThinningFactor = 4;
-/// In a world with so many agents, lone walkers likewise take only some of the samples.
-constexpr uint32_t kMinLoneThinnedAgentCount = 25000;
 /// It joins a queue this long before its pre-movement ends.
 constexpr Tick kQueueLeadTicks = 300;
 static_assert(kWakingLeadTicks >= kQueueLeadTicks + (1 << kMaxIntervalExponent) + Router::kCrowdingInterval,
@@ -44,6 +44,8 @@ constexpr uint64_t kSolvedAnchorsPerAgent = 2;
 constexpr uint64_t kMaxAnchorsPerSolver = 200'000;
 /// Tolls that changed less often would be too old to use, so such a world has none.
 constexpr uint32_t kMaxTollPeriod = 32;
+/// Fewer destinations than this are solved side by side at the start of a period, with all of it to spare.
+constexpr size_t kMinStaggeredCount = 16;
 /// A destination is solved in advance if a step has read it this long before a table takes effect.
 constexpr Tick kRecentUseTicks = 12 * kCongestionLagTicks;
 
@@ -74,21 +76,22 @@ bool is_revision_due(const Entity& agent, int tick_exponent) {
   return std::min(exponent, max_exponent) <= tick_exponent;
 }
 
-/// `agent` takes part in one in this many samples and reviews.
-uint32_t get_thinning_factor(const World& world, const Entity& agent) {
-  const bool is_thinned = world.get_population().agent_count >= kMinThinnedAgentCount &&
-                          get_route_state(agent).crowding == RouteState::kMaxCrowding;
-  return is_thinned ? kThinningFactor : 1;
+/// Whether `agent` reviews its passage at the check in its own tick `own_tick`. The reviews are staggered by
+/// ID, so that a queue changes gradually. Outside the dense crowds of a large world they coincide with a
+/// revision instead, which reads the same routes.
+bool is_review_due(const World& world, const Entity& agent, Tick own_tick) {
+  const uint32_t check = own_tick / kPassageCheckTicks;
+  const bool is_dense = get_route_state(agent).crowding == RouteState::kMaxCrowding;
+  if (!is_dense && is_large_world(world)) return check % kChecksPerReview == 0;
+  const uint32_t thinning = world.get_population().agent_count >= kMinThinnedAgentCount ? kThinningFactor : 1;
+  return ((check + agent.id) & (kChecksPerReview * thinning - 1)) == 0;
 }
 
-/// False if the pedestrian `agent` is due neither for a revision nor for a check of its passage or zone.
-bool may_be_due(const Mesh& mesh, const Entity& agent, Tick tick) {
-  static_assert(kPassageCheckTicks == 1 << kStalledIntervalExponent);
-  const RouteState state = get_route_state(agent);
-  if (state.is_initialized() && is_dormant(agent, tick)) return false;
-  if ((get_own_tick(agent, tick) % kPassageCheckTicks & ((1U << state.interval_exponent) - 1)) == 0)
-    return true;
-  return state.has_zone != state.is_in_zone && mesh.cells[agent.location].area_set != 0;
+/// `agent` takes part in one in this many samples.
+uint32_t get_sample_thinning(const World& world, const Entity& agent) {
+  const uint32_t min_agent_count =
+      get_route_state(agent).crowding == 0 ? kMinLargeAgentCount : kMinThinnedAgentCount;
+  return world.get_population().agent_count >= min_agent_count ? kThinningFactor : 1;
 }
 
 /// Whether `agent`, which has a pending zone, has just entered it or has run out of time.
@@ -100,9 +103,31 @@ bool is_zone_status_changed(const World& world, Tick tick, const Entity& agent) 
           is_in_area(world.get_mesh(), agent.location, world.get_closables().exit_count + via.zone));
 }
 
+DueWork find_due_work(const RouteView& view, Tick tick, bool is_expiry_tick, const Entity& agent) {
+  const RouteState state = get_route_state(agent);
+  const Tick own_tick = get_own_tick(view.get_world(), agent, tick);
+  const bool is_checked = own_tick % kPassageCheckTicks == 0 && is_heading_for_passage(agent, tick);
+  const Point2 position = {agent.position.x, agent.position.y};
+  const RouteGraph& graph = view.get_graph();
+  const bool has_crossed =
+      is_checked &&
+      is_past_passage(view.get_mesh(), graph, find_passage(graph, state, position), agent.location, position);
+  // The tick of an event or an expiry must change nothing for a dormant pedestrian that it does not concern.
+  const bool is_awake = !is_dormant(agent, tick);
+  const bool may_enter_zone = is_awake && state.has_zone != 0 && state.is_in_zone == 0 &&
+                              view.get_mesh().cells[agent.location].area_set != 0;
+  return {has_crossed || !state.is_initialized() ||
+              (is_awake && is_revision_due(agent, std::countr_zero(own_tick))) ||
+              ((may_enter_zone || (is_expiry_tick && state.has_zone != 0)) &&
+               is_zone_status_changed(view.get_world(), tick, agent)),
+          is_checked && !has_crossed && is_review_due(view.get_world(), agent, own_tick)};
+}
+
 }  // namespace
 
 struct RouteWorkspace::Caches {
+  AlignedVector<int32_t> due_indices;
+  std::vector<RouteReader> readers;
   /// An event's step reads two closure states, and a thread may alternate between ticks.
   std::array<RouteView, 2> views;
   size_t last_index = 0;
@@ -205,36 +230,47 @@ void Router::steer_agents(Tick tick, const QueueTable& table, std::span<Entity> 
       caches.select_view(*cache_, schedule_.get_state(is_event_tick ? tick - 1 : tick), table, tick);
   RouteView& view =
       is_event_tick ? caches.select_view(*cache_, schedule_.get_state(tick), table, tick) : previous_view;
-  const Mesh& mesh = world_->get_mesh();
-  for (Entity& agent : entities) {
-    if (agent.get_kind() != EntityKind::kPedestrian) continue;
-    if (!may_be_due(mesh, agent, tick) && !(is_event_tick || is_expiry_tick)) [[likely]]
-      continue;
+  caches.readers.clear();
+  const auto add_reader = [&](uint32_t index) {
+    const DueWork work = find_due_work(view, tick, is_expiry_tick, entities[index]);
+    if (work.is_revision_due || work.is_review_due || is_event_tick)
+      caches.readers.push_back({entities[index].location, index, work});
+  };
+  if (is_event_tick || is_expiry_tick) {
+    for (uint32_t index = 0; index < entities.size(); ++index) {
+      if (entities[index].get_kind() == EntityKind::kPedestrian) add_reader(index);
+    }
+  } else {
+    constexpr size_t kPrefetchDistance = 8;
+    const std::span<const int32_t> indices =
+        list_due_pedestrians(*world_, tick, entities, caches.due_indices);
+    for (size_t row = 0; row < indices.size(); ++row) {
+      const auto get_later = [&](size_t stage) -> const Entity& {
+        return entities[indices[std::min(row + stage * kPrefetchDistance, indices.size() - 1)]];
+      };
+      __builtin_prefetch(&view.get_graph().cell_slots[get_later(2).location]);
+      const Entity& later = get_later(1);
+      __builtin_prefetch(&view.get_graph().get_cell_patch(later.location).room);
+      // The address only, since the option may be no passage.
+      const std::span<const Passage> passages = view.get_graph().passages;
+      prefetch_bytes(passages.data() + std::min<size_t>(get_route_state(later).get_option(), passages.size()),
+                     offsetof(Passage, first_anchor));
+      add_reader(indices[row]);
+    }
+  }
+  visit_route_readers(view, entities, caches.readers, [&](const RouteReader& reader) {
+    Entity& agent = entities[reader.index];
     const RouteState state = get_route_state(agent);
-    const Tick own_tick = get_own_tick(agent, tick);
-    const bool is_checked = own_tick % kPassageCheckTicks == 0 && is_heading_for_passage(agent, tick);
-    const Point2 position = {agent.position.x, agent.position.y};
-    const bool has_crossed =
-        is_checked && is_past_passage(mesh, view.get_graph(), find_passage(view.get_graph(), state, position),
-                                      agent.location, position);
-    const bool is_review_due = is_checked && !has_crossed &&
-                               ((own_tick / kPassageCheckTicks + agent.id) &
-                                (kChecksPerReview * get_thinning_factor(*world_, agent) - 1)) == 0;
-    // The tick of an event or an expiry must change nothing for a dormant pedestrian that it does not
-    // concern.
-    const bool is_awake = !is_dormant(agent, tick);
-    bool is_due = has_crossed || !state.is_initialized() ||
-                  (is_awake && is_revision_due(agent, std::countr_zero(own_tick))) ||
-                  (state.has_zone != 0 && (is_expiry_tick || (is_awake && state.is_in_zone == 0)) &&
-                   is_zone_status_changed(*world_, tick, agent));
-    if (!is_due && !is_event_tick && !is_review_due) continue;
+    const Tick own_tick = get_own_tick(*world_, agent, tick);
+    bool is_due = reader.work.is_revision_due;
     RouteDecision decision(view, seed_, tick, agent);
     // An event leaves those whose routes it does not change exactly as they would be without it.
     if (is_event_tick && state.is_initialized() &&
         (decision.restore_skipped_zone(previous_view) || decision.is_route_changed(previous_view))) {
       decision.drop_passage();
       is_due = true;
-    } else if (is_review_due && decision.review_passage(tick)) {
+    } else if (reader.work.is_review_due &&
+               (decision.review_passage(tick) || get_own_tick(*world_, agent, tick) != own_tick)) {
       is_due = true;
     }
     if (is_due) {
@@ -242,21 +278,24 @@ void Router::steer_agents(Tick tick, const QueueTable& table, std::span<Entity> 
     } else if (is_event_tick) {
       decision.update_trapped_flag_in_zone();
     }
-  }
+  });
 }
 
 void Router::sample_queues(Tick tick, std::span<const Entity> entities, RouteWorkspace& workspace,
                            KeyedSums& sums) const {
-  RouteView& view = workspace.get_caches().select_view(*cache_, schedule_.get_state(tick), kEmptyTable, tick);
-  const bool thins_lone_walkers = world_->get_population().agent_count >= kMinLoneThinnedAgentCount;
-  for (Entity agent : entities) {
-    const uint32_t weight = thins_lone_walkers && get_route_state(agent).crowding == 0
-                                ? kThinningFactor
-                                : get_thinning_factor(*world_, agent);
-    if (((agent.id + tick / kCongestionIntervalTicks) & (weight - 1)) == 0 &&
+  RouteWorkspace::Caches& caches = workspace.get_caches();
+  RouteView& view = caches.select_view(*cache_, schedule_.get_state(tick), kEmptyTable, tick);
+  caches.readers.clear();
+  for (uint32_t index = 0; index < entities.size(); ++index) {
+    const Entity& agent = entities[index];
+    if (((agent.id + tick / kCongestionIntervalTicks) & (get_sample_thinning(*world_, agent) - 1)) == 0 &&
         is_heading_for_passage(agent, tick))
-      RouteDecision(view, seed_, tick, agent).sample_queue(weight, sums);
+      caches.readers.push_back({agent.location, index});
   }
+  visit_route_readers(view, entities, caches.readers, [&](const RouteReader& reader) {
+    Entity agent = entities[reader.index];
+    RouteDecision(view, seed_, tick, agent).sample_queue(get_sample_thinning(*world_, agent), sums);
+  });
 }
 
 Bytes Router::encode_table(uint32_t index, std::span<const KeyedSums::Entry> sums,
@@ -321,7 +360,9 @@ uint32_t Router::get_period_offset(Tick first_tick) const {
 }
 
 bool Router::is_field_due(const FieldKind& kind, const RouteTarget& destination, Tick first_tick) const {
-  return !kind.is_announced || destination.index % toll_period_ == get_period_offset(first_tick);
+  const size_t table_count =
+      std::min<size_t>(1 + get_destinations().size() / kMinStaggeredCount, toll_period_);
+  return !kind.is_announced || destination.index % table_count == get_period_offset(first_tick);
 }
 
 std::vector<TableField> Router::list_fields(const QueueTable& table, Tick first_tick) const {
@@ -354,7 +395,7 @@ uint32_t Router::find_reached_exit(Tick tick, const Entity& agent) const {
   const RouteState state = get_route_state(agent);
   if (state.has_zone != 0 || !state.is_initialized()) return kNoIndex;
   const uint32_t exit_set =
-      state.is_fallback != 0 ? 0 : world_->get_population().cohorts[agent.cohort].exit_set;
+      world_->get_population().cohorts[agent.cohort].get_exit_set(state.is_fallback != 0);
   return find_open_exit(*world_, doors_, schedule_.get_state(tick), agent.location,
                         {agent.position.x, agent.position.y}, exit_set);
 }

@@ -52,8 +52,8 @@ class Router {
   ~Router();
 
   /// Updates the router's fields of each pedestrian in `entities` for the step from `tick`, and leaves other
-  /// kinds alone. Call it once per step, before moving them, on agents in pre-movement too. It is fastest
-  /// when consecutive entities are close together. `position` must be in the cell `location`.
+  /// kinds alone. Call it once per step, before moving them, on agents in pre-movement too. `position`
+  /// must be in the cell `location`.
   void steer_agents(Tick tick, const QueueTable& table, std::span<Entity> entities,
                     RouteWorkspace& workspace) const;
 
@@ -121,7 +121,7 @@ class Router {
   /// The number of tables from the start of its toll period to the sampled one that is in force from
   /// `first_tick`.
   uint32_t get_period_offset(Tick first_tick) const;
-  /// Each table of a toll period solves an equal share of the destinations for the next period.
+  /// The first tables of a toll period each solve an equal share of the destinations for the next period.
   bool is_field_due(const FieldKind& kind, const RouteTarget& destination, Tick first_tick) const;
 
   Router(const Router&) = default;

@@ -1,6 +1,7 @@
 #include "routing/sidewalk_steering.h"
 
 #include "routing/heading_revision.h"
+#include "routing/route_clock.h"
 #include "routing/sidewalk_search.h"
 #include "routing/steering.h"
 
@@ -119,7 +120,7 @@ Steering keep_to_sidewalk(RouteView& view, const RouteTarget& target, Tick tick,
                           const Walker& walker, RouteState& state, const Steering& steering) {
   const Carriageways& carriageways = view.get_sidewalks().carriageways;
   if (carriageways.get_items().empty()) return steering;
-  if (get_own_tick(agent, tick) % kReversalPeriodTicks == 0)
+  if (get_own_tick(view.get_world(), agent, tick) % kReversalPeriodTicks == 0)
     state.sidewalk_mode = std::min<uint32_t>(state.sidewalk_mode, kSearchOffRoute);
   const auto mode = static_cast<SidewalkMode>(state.sidewalk_mode);
   if (mode == kSearchOffRoute) state.sidewalk_mode = kSearchAtKerb;
@@ -150,6 +151,9 @@ Steering keep_to_sidewalk(RouteView& view, const RouteTarget& target, Tick tick,
   }
   PlaneRay ray = aim_at_node(mesh, walker, *step);
   if (carriageway != nullptr) ray = steepen_ray(mesh, walker, *carriageway, ray);
+  if (view.crosses_hazard(walker.cell, walker.position,
+                          shift_point(ray.origin, ray.direction * ray.length_mm)))
+    return steering;
   state.sidewalk_mode = advance_sidewalk_mode(mode, agent, route.direction, ray.direction);
   const Angle direction = compute_angle(ray.direction);
   float straight_mm = kNodeApproachShare * ray.length_mm;

@@ -8,8 +8,6 @@
 namespace throng {
 namespace {
 
-/// The route is followed through gates and around corners until a node is this far away.
-constexpr float kLookaheadMm = 25000;
 constexpr int kMaxNodeCount = 12;
 /// A direction that leaves the cells of the route, or that a lane gives, must be free for this distance.
 constexpr float kOffRouteProbeMm = 5000;
@@ -238,10 +236,12 @@ std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& des
               leaves_route ? std::min(kOffRouteProbeMm, steering.straight_distance_mm) : kLaneProbeMm))) {
     steering = steer_strictly(false);
   }
-  // The funnel knows a closed door only where the route bends round it, but no leg crosses one.
+  // The funnel knows a closed door only where the route bends round it, and no hazard. No leg crosses either.
   const Point2 end = compute_point_ahead(walker, steering.direction,
                                          std::min(steering.straight_distance_mm + kAimDepthMm, kLookaheadMm));
-  if (view.crosses_closed_door(walker.cell, walker.position, end)) steering = steer_strictly(true);
+  if (view.crosses_closed_door(walker.cell, walker.position, end) ||
+      view.crosses_hazard(walker.cell, walker.position, end))
+    steering = steer_strictly(true);
   return avoid_door_end(view, walker, cursor, funnel.get_min_wall_inset_mm(), steering);
 }
 

@@ -8,6 +8,9 @@
 
 namespace throng {
 
+/// Steering follows a route through gates and around corners until a node is this far away.
+inline constexpr float kLookaheadMm = 25000;
+
 /// The direction along the cheapest route to `destination`, which the walker is outside of; nothing when
 /// there is no route.
 std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& destination,

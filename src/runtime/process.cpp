@@ -8,6 +8,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <csignal>
@@ -18,7 +19,6 @@ namespace {
 
 constexpr auto kPollInterval = std::chrono::milliseconds(10);
 constexpr auto kWatchInterval = std::chrono::milliseconds(50);
-constexpr int kReadNiceIncrement = 10;
 constexpr mode_t kFileMode = 0666;
 
 /// The argv array of `command`, which must outlive it.
@@ -51,12 +51,12 @@ bool wait_until(const std::function<bool()>& condition, Clock::duration timeout)
   return true;
 }
 
-std::string get_user_name() {
+std::string get_user_name(uid_t user) {
   passwd entry{};
   passwd* result = nullptr;
   std::array<char, 16 << 10> buffer{};
-  ::getpwuid_r(::geteuid(), &entry, buffer.data(), buffer.size(), &result);
-  return result != nullptr ? entry.pw_name : std::to_string(::geteuid());
+  ::getpwuid_r(user, &entry, buffer.data(), buffer.size(), &result);
+  return result != nullptr ? entry.pw_name : std::to_string(user);
 }
 
 std::filesystem::path get_sibling_executable(const std::string& name) {
@@ -167,8 +167,25 @@ void ignore_socket_sigpipe() {
   });
 }
 
-void lower_thread_priority() {
-  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + kReadNiceIncrement);
+void lower_thread_priority(int nice_increment) {
+  ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, ::getpid()) + nice_increment);
+}
+
+void set_thread_time_slice(std::chrono::microseconds time_slice) {
+  // The struct of sched_setattr(2), for which glibc 2.36 has no declaration.
+  struct {
+    uint32_t size;
+    uint32_t policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t runtime_ns;
+    uint64_t deadline_ns;
+    uint64_t period_ns;
+  } attributes{};
+  if (::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
+  attributes.runtime_ns = std::chrono::nanoseconds(time_slice).count();
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace throng

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <filesystem>
@@ -19,8 +20,8 @@ using CommandLine = std::vector<std::string>;
 /// Polls `condition` until it holds, and returns false if `timeout` passes first.
 bool wait_until(const std::function<bool()>& condition, Clock::duration timeout);
 
-/// The login name of this process's user, or else its numeric ID.
-std::string get_user_name();
+/// The login name of `user`, or else its numeric ID.
+std::string get_user_name(uid_t user = ::geteuid());
 
 /// The file `name` in the directory of the running executable.
 std::filesystem::path get_sibling_executable(const std::string& name);
@@ -61,6 +62,10 @@ void bind_lifetime_to_parent(pid_t parent);
 void ignore_socket_sigpipe();
 
 /// Raises the calling thread's nice value, so that reads yield the processor to steps and commits.
-void lower_thread_priority();
+void lower_thread_priority(int nice_increment = 10);
+
+/// A waking thread preempts one with a longer time slice; the shares of the processor stay the same. Linux
+/// before 6.12 ignores the value.
+void set_thread_time_slice(std::chrono::microseconds time_slice);
 
 }  // namespace throng

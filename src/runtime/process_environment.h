@@ -7,6 +7,7 @@
 
 #include "protocol/environment.h"
 #include "runtime/process_memory.h"
+#include "runtime/stolen_time.h"
 #include "runtime/transport/transport.h"
 
 namespace throng {
@@ -30,6 +31,7 @@ class ProcessEnvironment final : public Environment {
   uint64_t generate_random() override { return random_(); }
   double get_process_cpu_seconds() override;
   uint64_t get_process_memory_bytes() override { return read_private_memory_bytes(); }
+  Duration get_stolen_time() override { return read_stolen_time(); }
   void start_timer(Duration delay, std::function<void()> callback) override;
   void send_message(const Address& address, Channel channel, Message message) override;
   void open_stream(const Address& address, Channel channel) override;
@@ -37,6 +39,7 @@ class ProcessEnvironment final : public Environment {
   void reset_incoming_stream() override { transport_.reset_incoming_stream(); }
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
+  std::function<void()> make_notifier(std::function<void()> callback) override;
   std::optional<ComputeTask> get_compute_task(Executor executor = Executor::kCompute) override;
   ThreadPool& get_compute_pool() override { return compute_pool_; }
   ThreadPool& get_executor_pool(Executor executor) override;
@@ -58,6 +61,8 @@ class ProcessEnvironment final : public Environment {
   Transport transport_;
   const std::unique_ptr<FileSystem> file_system_;
   std::mt19937_64 random_;
+  /// Of the notifiers' callbacks.
+  uint64_t notification_count_ = 0;
   ThreadPool compute_pool_;
   std::array<std::optional<ThreadPool>, kExecutorCount> executor_pools_;
   std::array<ExecutorProgress, kExecutorCount> progress_;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "scenario/included_files.h"
 #include "scenario/yaml_document.h"
 
 namespace throng {
@@ -22,6 +23,8 @@ class ErrorList {
 
   /// Throws one InputError with a line "FILE:LINE: MESSAGE" for each error, in file order.
   void throw_if_any();
+
+  IncludedFiles included_files;
 
  private:
   std::filesystem::path path_;

@@ -6,17 +6,6 @@
 namespace throng {
 namespace {
 
-struct Scratch {
-  ClassPositions selected;
-  /// The births, and the entities that leave their source.
-  std::vector<Entity> movers;
-};
-
-Scratch& get_scratch() {
-  thread_local Scratch scratch;
-  return scratch;
-}
-
 /// The largest part of `box` that lies on one side of `obstacle`.
 Box3 exclude_box(const Box3& box, const Box3& obstacle) {
   if (!box.intersects(obstacle)) return box;
@@ -101,7 +90,7 @@ void EntityExchange::link_source(const Region& region, Linker& linker) {
   const std::vector<Region>& regions = targets.map->get_regions();
   const ReadScope scope = linker.kind.has_peers ? get_exchange_scope(*targets.map, linker.kind.has_decision)
                                                 : ReadScope{0, false};
-  std::vector<uint32_t> indices = find_target_regions(region, *targets.map, reach_, scope);
+  std::vector<uint32_t> indices = find_target_regions(region, *targets.map, reach_, scope, linker.can_reach);
   std::ranges::stable_sort(indices, {}, [&](uint32_t index) { return regions[index].owner; });
   for (const uint32_t index : indices) {
     const Region& target = regions[index];
@@ -170,9 +159,10 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
                                   EntityTransferBuilder& transfers,
                                   std::vector<uint32_t>& departed_indices) const {
   const Source& source = sources_[source_index];
-  Scratch& scratch = get_scratch();
-  for (PositionColumns& columns : scratch.selected) columns.row_count = 0;
-  scratch.movers.assign(input.births.begin(), input.births.end());
+  thread_local ClassPositions selected;
+  for (PositionColumns& columns : selected) columns.row_count = 0;
+  // The births, and the entities that leave the source.
+  std::vector<Entity> movers(input.births.begin(), input.births.end());
   departed_indices.clear();
   const Box3& retained = source.successor != kNoIndex ? source.region->bounds : kEmptyBox;
   // A wide entity in a region without lanes takes the movers' path, which rejects it.
@@ -182,17 +172,15 @@ void EntityExchange::route_source(size_t source_index, const SourceEntities& inp
     const bool is_last = run == input.removed_indices.size();
     const size_t end = is_last ? input.entities.size() : input.removed_indices[run];
     const size_t first_mover = departed_indices.size();
-    select_positions(input.entities, begin, end, rule, scratch.selected, departed_indices);
+    select_positions(input.entities, begin, end, rule, selected, departed_indices);
     for (const uint32_t index : std::span(departed_indices).subspan(first_mover))
-      scratch.movers.push_back(input.entities[index]);
+      movers.push_back(input.entities[index]);
     if (!is_last) departed_indices.push_back(end);
     begin = end + 1;
   }
   source.router.deliver_selection({input.entities, input.vehicles, transfers, source.successor_transfer},
-                                  scratch.selected);
-  route_movers(source_index, {scratch.movers, input.vehicles, transfers});
-  // All entities of a region move when it gets a new key or owner.
-  if (source.successor == kNoIndex) scratch.movers = std::vector<Entity>();
+                                  selected);
+  route_movers(source_index, {transfers.retain_entities(std::move(movers)), input.vehicles, transfers});
 }
 
 bool EntityExchange::is_within_reach(size_t source, const Entity& entity) const {

@@ -64,14 +64,14 @@ class EntityExchange {
   /// Whether `entity` is within the reach of `source`, which may then route it as a birth.
   bool is_within_reach(size_t source, const Entity& entity) const;
 
-  /// Adds the entities of `source` to `transfers`, by the links of its batch. Sets
+  /// Adds pointers to the entities of `source` to `transfers`, by the links of its batch. Sets
   /// `departed_indices` to the ascending indices of the entities that are removed or do not remain in the
   /// successor; the remaining ones are not delivered to it.
   /// Throws Error for an entity that has moved beyond the reach or out of the world.
   void route_source(size_t source, const SourceEntities& input, EntityTransferBuilder& transfers,
                     std::vector<uint32_t>& departed_indices) const;
 
-  /// Adds the entities of a foreign producer to `transfers`, by its links. Drops those that no target needs.
+  /// The same for a foreign producer, by its links. Drops the entities that no target needs.
   void route_foreign_entities(size_t foreign_producer, std::span<const Entity> entities,
                               EntityTransferBuilder& transfers) const;
 
@@ -97,6 +97,7 @@ class EntityExchange {
     ExchangeKind kind;
     std::vector<LocalTarget> local_targets;
     std::map<NodeId, std::vector<Input>> receivers;
+    ReachTest can_reach = make_reach_test();
   };
 
   std::vector<LocalTarget> list_local_targets(const RegionSet& targets, bool has_decision);

@@ -16,8 +16,7 @@ struct RoutingScratch {
   /// By the recursion depth of deliver_positions, which halves fewer than 2^32 destinations.
   std::array<PositionColumns, 32> halves;
   std::vector<Box3> read_boxes;
-  PositionColumns read;
-  PositionColumns owned;
+  PositionSplit split;
 };
 
 RoutingScratch& get_routing_scratch() {
@@ -117,21 +116,15 @@ size_t EntityRouter::fill_transfer(const Delivery& delivery, const PositionColum
     if (const Box3 box = area.compute_box(delivery.vehicles); !box.is_empty())
       scratch.read_boxes.push_back(box);
   }
-  filter_positions(positions, scratch.read_boxes, scratch.read);
-  filter_positions(scratch.read, destination.owned_boxes, scratch.owned);
-  Entity* arrival = delivery.transfers.add_arrivals(destination.transfer, scratch.owned.row_count);
-  Entity* ghost =
-      delivery.transfers.add_ghosts(destination.transfer, scratch.read.row_count - scratch.owned.row_count);
-  std::span<const int32_t> owned_indices = scratch.owned.get_indices();
-  for (const int32_t index : scratch.read.get_indices()) {
-    if (!owned_indices.empty() && owned_indices.front() == index) {
-      *arrival++ = delivery.entities[index];
-      owned_indices = owned_indices.subspan(1);
-    } else {
-      *ghost++ = delivery.entities[index];
-    }
-  }
-  return destination.is_copy ? 0 : scratch.owned.row_count;
+  split_positions(positions, scratch.read_boxes, destination.owned_boxes, scratch.split);
+  const auto store_pointers = [entities = delivery.entities.data()](std::span<const int32_t> indices,
+                                                                    const Entity** pointers) {
+    std::ranges::transform(indices, pointers, [=](int32_t index) { return entities + index; });
+  };
+  const auto [owned, others] = std::pair(scratch.split.inner_indices, scratch.split.outer_indices);
+  store_pointers(owned, delivery.transfers.add_arrivals(destination.transfer, owned.size()));
+  store_pointers(others, delivery.transfers.add_ghosts(destination.transfer, others.size()));
+  return destination.is_copy ? 0 : owned.size();
 }
 
 }  // namespace throng

@@ -13,7 +13,7 @@ namespace throng {
 /// read. Absent if they are unknown.
 using KnownVehicles = std::optional<std::span<const Point3>>;
 
-/// Copies entities to the transfers of the regions that own or read them. Several regions may share a
+/// Adds entities to the transfers of the regions that own or read them. Several regions may share a
 /// transfer, which then receives each entity once.
 class EntityRouter {
  public:

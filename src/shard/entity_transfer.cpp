@@ -5,7 +5,7 @@
 
 namespace throng {
 
-Entity* EntityTransferBuilder::SegmentList::add_segment(uint32_t transfer, size_t count) {
+const Entity** EntityTransferBuilder::SegmentList::add_segment(uint32_t transfer, size_t count) {
   const size_t begin = entity_count;
   entity_count += count;
   if (entities.size() < entity_count) entities.resize(entity_count);
@@ -21,16 +21,14 @@ void EntityTransferBuilder::SegmentList::fill_slices(std::span<EntityTransfer> t
   const auto array = std::make_shared<std::vector<Entity>>();
   array->reserve(entity_count);
   for (const auto& [transfer, begin, count] : segments) {
-    array->insert(array->end(), entities.data() + begin, entities.data() + begin + count);
+    for (const Entity* const entity : std::span(entities).subspan(begin, count)) array->push_back(*entity);
     EntitySlice& part = transfers[transfer].*slice;
-    part = {array, std::span(*array).last(part.entities.size() + count)};
+    if (!part.array) part.array = array;
+    part.entities = std::span(*array).last(part.entities.size() + count);
   }
 }
 
 void EntityTransferBuilder::SegmentList::clear_segments() {
-  // More are added only when whole regions move.
-  constexpr size_t kMaxRetainedEntityCount = 8192;
-  if (entities.size() > kMaxRetainedEntityCount) entities = std::vector<Entity>();
   segments.clear();
   entity_count = 0;
 }
@@ -46,6 +44,7 @@ std::vector<EntityTransfer> EntityTransferBuilder::take_transfers(size_t transfe
 void EntityTransferBuilder::clear_transfers() {
   arrivals_.clear_segments();
   ghosts_.clear_segments();
+  retained_.clear();
 }
 
 }  // namespace throng

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "shard/position_filter.h"
-
 namespace throng {
 namespace {
 
@@ -62,30 +60,6 @@ std::vector<HaloRegion> list_halo_regions(const RegionMap& map, std::span<const 
 }
 
 }  // namespace
-
-size_t HaloBatch::select_stepped(std::span<const Entity> entities, Tick halo_step_count,
-                                 std::vector<Entity>& stepped, std::vector<Entity>& read_only) const {
-  thread_local ClassPositions positions;
-  thread_local PositionColumns matches;
-  for (PositionColumns& columns : positions) columns.row_count = 0;
-  std::vector<uint32_t> outlier_indices;
-  select_positions(entities, 0, entities.size(), {}, positions, outlier_indices);
-  const StepBoxes& boxes = step_boxes[halo_step_count - 1];
-  stepped.clear();
-  for (const RangeClass range_class : kRangeClasses) {
-    const PositionColumns& columns = positions[static_cast<size_t>(range_class)];
-    filter_positions(
-        columns, range_class == RangeClass::kVehicle ? boxes.traffic_boxes : boxes.pedestrian_boxes, matches);
-    std::span<const int32_t> matched_indices = matches.get_indices();
-    for (const int32_t index : columns.get_indices()) {
-      const bool is_stepped = !matched_indices.empty() && matched_indices.front() == index;
-      (is_stepped ? stepped : read_only).push_back(entities[index]);
-      matched_indices = matched_indices.subspan(is_stepped ? 1 : 0);
-    }
-  }
-  static_assert(kRangeClasses.back() == RangeClass::kVehicle);
-  return matches.row_count;
-}
 
 Halo::Halo(const RegionMap& map, std::span<const Region> own_regions, const Reach& reach,
            size_t max_batch_entity_count) {

@@ -24,17 +24,11 @@ struct HaloBatch {
     std::vector<Box3> traffic_boxes;
   };
 
-  /// Copies those of `entities` that a step must include while `halo_step_count` halo steps remain, this one
-  /// included, to `stepped`, and appends the others to `read_only`. Returns how many of `stepped` are
-  /// traffic.
-  size_t select_stepped(std::span<const Entity> entities, Tick halo_step_count, std::vector<Entity>& stepped,
-                        std::vector<Entity>& read_only) const;
-
   uint32_t begin = 0;
   uint32_t end = 0;
   /// An estimate, which only orders the steps.
   size_t entity_count = 0;
-  /// By the halo step count minus one.
+  /// What a step must include, by the number of halo steps that remain after it.
   std::vector<StepBoxes> step_boxes;
 };
 

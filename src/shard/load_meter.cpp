@@ -16,10 +16,10 @@ TickLoad& TickLoad::operator+=(const TickLoad& other) {
 }
 
 void LoadMeter::add_tick(Tick tick, const TickLoad& load, Tick round_ticks, bool starts_map) {
-  completed_cost_ += load.own_cost + load.halo_cost;
+  completed_cost_ += load.own_cost + load.get_border_cost();
   // The samples of another range would distort the ratios to the node's entities.
   if (starts_map) samples_ = {};
-  if (std::exchange(round_ticks_, round_ticks) != round_ticks) halo_cost_ratio_ = 0;
+  round_ticks_ = round_ticks;
   if (!starts_map) samples_[tick % kMaxRoundTicks] = {load, round_ticks};
 }
 
@@ -37,13 +37,7 @@ void LoadMeter::complete_report(LoadReport& report) {
     report.halo_pedestrian_count = sum.halo_pedestrian_count / tick_count;
     report.halo_traffic_count = sum.halo_traffic_count / tick_count;
     report.peer_count = sum.sender_count;
-    halo_cost_ratio_ =
-        static_cast<double>(sum.halo_cost) / static_cast<double>(std::max<uint64_t>(sum.own_cost, 1));
-  }
-  for (RegionLoad& region : report.regions) {
-    const auto halo_cost = static_cast<uint64_t>(halo_cost_ratio_ * static_cast<double>(region.cost));
-    region.cost += halo_cost;
-    report.halo_cost += halo_cost;
+    report.border_cost = sum.get_border_cost() / tick_count;
   }
 }
 

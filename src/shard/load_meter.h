@@ -16,6 +16,7 @@ struct TickLoad {
   uint64_t received_count = 0;
   uint32_t sender_count = 0;
 
+  uint64_t get_border_cost() const { return halo_cost + kReceivedEntityCost * received_count; }
   /// Keeps the greater sender count.
   TickLoad& operator+=(const TickLoad& other);
 };
@@ -26,7 +27,7 @@ class LoadMeter {
   /// The first tick of a map also moves regions, so only its cost counts.
   void add_tick(Tick tick, const TickLoad& load, Tick round_ticks, bool starts_map);
 
-  /// `report` has its regions and its entity count. Spreads the halo's cost over those regions.
+  /// `report` has its tick.
   void complete_report(LoadReport& report);
 
  private:
@@ -39,8 +40,6 @@ class LoadMeter {
   /// By the tick's remainder.
   std::array<Sample, kMaxRoundTicks> samples_;
   Tick round_ticks_ = 1;
-  /// The halo's cost over the own, when it was last measured.
-  double halo_cost_ratio_ = 0;
   /// Since the previous report.
   uint64_t completed_cost_ = 0;
 };

@@ -26,6 +26,12 @@ struct PositionLanes {
         is_below, hn::And(hn::And(x < set_i32(box.max.x), y < set_i32(box.max.y)), z < set_i32(box.max.z)));
   }
 
+  HWY_INLINE Mask32 test_boxes(std::span<const Box3> boxes) const {
+    Mask32 is_inside = hn::FirstN(kI32, 0);
+    for (const Box3& box : boxes) is_inside = hn::Or(is_inside, test_box(box));
+    return is_inside;
+  }
+
   HWY_INLINE void append_rows(Mask32 mask, PositionColumns& columns) const {
     const LanePacker packer(mask);
     const size_t row = columns.row_count;
@@ -65,6 +71,21 @@ HWY_INLINE void select_lanes(const EntityFunction& get_entity, size_t first, siz
     outlier_indices.push_back(first + std::countr_zero(outliers));
 }
 
+/// Calls `visit(lanes, is_inside)` for each vector of rows of `input`; the mask has those in one of `boxes`.
+template <typename Visitor>
+HWY_INLINE void visit_rows(const PositionColumns& input, std::span<const Box3> boxes, const Visitor& visit) {
+  const int32_t* const x = input.x.data();
+  const int32_t* const y = input.y.data();
+  const int32_t* const z = input.z.data();
+  const int32_t* const indices = input.indices.data();
+  for (size_t row = 0, row_count = input.row_count; row < row_count; row += kPartLaneCount) {
+    const PositionLanes lanes = {hn::LoadU(kI32, x + row), hn::LoadU(kI32, y + row), hn::LoadU(kI32, z + row),
+                                 hn::LoadU(kI32, indices + row)};
+    visit(lanes,
+          hn::And(lanes.test_boxes(boxes), hn::FirstN(kI32, std::min(row_count - row, kPartLaneCount))));
+  }
+}
+
 }  // namespace
 
 void select_on_target(std::span<const Entity> entities, size_t begin, size_t end, const SelectionRule& rule,
@@ -81,14 +102,67 @@ void select_on_target(std::span<const Entity> entities, size_t begin, size_t end
 }
 
 void filter_on_target(const PositionColumns& input, std::span<const Box3> boxes, PositionColumns& output) {
-  for (size_t row = 0; row < input.row_count; row += kPartLaneCount) {
-    const PositionLanes lanes = {hn::LoadU(kI32, &input.x[row]), hn::LoadU(kI32, &input.y[row]),
-                                 hn::LoadU(kI32, &input.z[row]), hn::LoadU(kI32, &input.indices[row])};
-    Mask32 is_inside = hn::FirstN(kI32, 0);
-    for (const Box3& box : boxes) is_inside = hn::Or(is_inside, lanes.test_box(box));
-    lanes.append_rows(hn::And(is_inside, hn::FirstN(kI32, std::min(input.row_count - row, kPartLaneCount))),
-                      output);
+  visit_rows(input, boxes, [&](const PositionLanes& lanes, Mask32 is_inside) HWY_ATTR {
+    lanes.append_rows(is_inside, output);
+  });
+}
+
+void split_on_target(const PositionColumns& input, std::span<const Box3> boxes,
+                     std::span<const Box3> inner_boxes, PositionSplit& output) {
+  int32_t* inner_end = output.inner_storage.data();
+  int32_t* outer_end = output.outer_storage.data();
+  visit_rows(input, boxes, [&](const PositionLanes& lanes, Mask32 is_inside) HWY_ATTR {
+    const Mask32 is_inner = hn::And(is_inside, lanes.test_boxes(inner_boxes));
+    const LanePacker inner(is_inner);
+    inner.store_packed(lanes.indices, inner_end);
+    inner_end += inner.count_lanes();
+    const LanePacker outer(hn::AndNot(is_inner, is_inside));
+    outer.store_packed(lanes.indices, outer_end);
+    outer_end += outer.count_lanes();
+  });
+  output.inner_indices = {output.inner_storage.data(), inner_end};
+  output.outer_indices = {output.outer_storage.data(), outer_end};
+}
+
+void partition_on_target(std::span<const Entity> entities, std::span<const Box3> pedestrian_boxes,
+                         std::span<const Box3> traffic_boxes, PartitionCursor& cursor) {
+  Entity* inside = cursor.inside;
+  Entity* outside = cursor.outside;
+  const auto copy_part = [&](const Entity* first, size_t count, const auto& get_entity) HWY_ATTR {
+    const MotionLanes motion = load_motion_lanes(get_entity);
+    const StatusLanes status = load_status_lanes(get_entity);
+    const PositionLanes lanes = {motion.x, motion.y, motion.z, hn::Zero(kI32)};
+    const LaneSet used_lanes = get_lane_set(kI32, hn::FirstN(kI32, count));
+    const LaneSet traffic_lanes =
+        used_lanes & get_lane_set(kI32, hn::And(status.test_flags(Entity::kWideFlag),
+                                                status.test_flags(Entity::kKindMask)));
+    LaneSet inside_lanes =
+        used_lanes & ~traffic_lanes & get_lane_set(kI32, lanes.test_boxes(pedestrian_boxes));
+    if (traffic_lanes != 0) {
+      inside_lanes |= traffic_lanes & get_lane_set(kI32, lanes.test_boxes(traffic_boxes));
+      cursor.inside_traffic_count += hwy::PopCount(inside_lanes & traffic_lanes);
+    }
+    // The second bit of the flags distinguishes spawn points from agents.
+    constexpr auto kSpawnPointBit = static_cast<uint8_t>(EntityKind::kPedestrianSpawnPoint);
+    cursor.inside_agent_count +=
+        hwy::PopCount(inside_lanes & ~get_lane_set(kI32, status.test_flags(kSpawnPointBit)));
+    for (size_t lane = 0; lane < count; ++lane) {
+      const size_t is_inside = inside_lanes >> lane & 1;
+      // An index, because compilers turn a conditional into an unpredictable branch here.
+      *std::array{outside, inside}[is_inside] = first[lane];
+      inside += is_inside;
+      outside += 1 - is_inside;
+    }
+  };
+  const Entity* first = entities.data();
+  for (size_t part = entities.size() / kPartLaneCount; part > 0; --part, first += kPartLaneCount) {
+    prefetch_entities(first, kPartLaneCount);
+    copy_part(first, kPartLaneCount, [=](size_t lane) { return first + lane; });
   }
+  if (const size_t count = entities.size() % kPartLaneCount; count > 0)
+    copy_part(first, count, [=](size_t lane) { return first + std::min(lane, count - 1); });
+  cursor.inside = inside;
+  cursor.outside = outside;
 }
 
 }  // namespace throng::HWY_NAMESPACE
@@ -99,6 +173,8 @@ namespace throng {
 
 HWY_EXPORT(select_on_target);
 HWY_EXPORT(filter_on_target);
+HWY_EXPORT(split_on_target);
+HWY_EXPORT(partition_on_target);
 
 void PositionColumns::reserve_rows(size_t added_count) {
   const size_t capacity = row_count + added_count + kMaxLaneCount;
@@ -122,6 +198,22 @@ void filter_positions(const PositionColumns& input, std::span<const Box3> boxes,
   if (boxes.empty()) return;
   output.reserve_rows(input.row_count);
   HWY_DYNAMIC_DISPATCH(filter_on_target)(input, boxes, output);
+}
+
+void split_positions(const PositionColumns& input, std::span<const Box3> boxes,
+                     std::span<const Box3> inner_boxes, PositionSplit& output) {
+  output.inner_indices = output.outer_indices = {};
+  if (boxes.empty()) return;
+  if (const size_t capacity = input.row_count + kMaxLaneCount; output.inner_storage.size() < capacity) {
+    output.inner_storage.resize(capacity);
+    output.outer_storage.resize(capacity);
+  }
+  HWY_DYNAMIC_DISPATCH(split_on_target)(input, boxes, inner_boxes, output);
+}
+
+void partition_entities(std::span<const Entity> entities, std::span<const Box3> pedestrian_boxes,
+                        std::span<const Box3> traffic_boxes, PartitionCursor& cursor) {
+  HWY_DYNAMIC_DISPATCH(partition_on_target)(entities, pedestrian_boxes, traffic_boxes, cursor);
 }
 
 }  // namespace throng

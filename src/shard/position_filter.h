@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "entity/aligned_vector.h"
 #include "partition/read_boxes.h"
 
 // Box tests of many entities in vector code.
@@ -41,5 +42,31 @@ void select_positions(std::span<const Entity> entities, size_t begin, size_t end
 
 /// Replaces `output` by the rows of `input` that are in one of `boxes`.
 void filter_positions(const PositionColumns& input, std::span<const Box3> boxes, PositionColumns& output);
+
+/// The result of split_positions, in scratch memory that one thread reuses.
+struct PositionSplit {
+  std::span<const int32_t> inner_indices;
+  std::span<const int32_t> outer_indices;
+  AlignedVector<int32_t> inner_storage;
+  AlignedVector<int32_t> outer_storage;
+};
+
+/// Lists the indices of the rows of `input` that are in one of `boxes`, by whether they are also in one of
+/// `inner_boxes`.
+void split_positions(const PositionColumns& input, std::span<const Box3> boxes,
+                     std::span<const Box3> inner_boxes, PositionSplit& output);
+
+/// The next free elements of two arrays, and how many agents and traffic entities the first has received.
+struct PartitionCursor {
+  Entity* inside = nullptr;
+  Entity* outside = nullptr;
+  size_t inside_agent_count = 0;
+  size_t inside_traffic_count = 0;
+};
+
+/// Copies each of `entities` to `cursor.inside` if it is in one of the boxes of its RangeClass, and otherwise
+/// to `cursor.outside`. Advances both.
+void partition_entities(std::span<const Entity> entities, std::span<const Box3> pedestrian_boxes,
+                        std::span<const Box3> traffic_boxes, PartitionCursor& cursor);
 
 }  // namespace throng

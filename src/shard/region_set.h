@@ -15,8 +15,6 @@ struct RegionBatch {
   uint32_t end = 0;
   /// An estimate, which only orders the steps.
   size_t entity_count = 0;
-
-  bool operator==(const RegionBatch& other) const { return begin == other.begin && end == other.end; }
 };
 
 /// The entity count of some regions at a recent tick.
@@ -34,6 +32,8 @@ struct RegionSet {
   uint32_t find_same_region(const Region& region) const;
 
   void divide_into_batches(const EntityCounts& entity_counts, size_t thread_count);
+  /// Whether dividing it by `entity_counts` would give much smaller or much fewer batches.
+  bool needs_new_batches(const EntityCounts& entity_counts, size_t thread_count) const;
   /// Requires the batches.
   void add_halo(const Reach& reach);
 

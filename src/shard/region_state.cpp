@@ -24,61 +24,102 @@ std::vector<Point3> sample_positions(std::span<const Entity> entities, size_t ag
   return positions;
 }
 
-/// Makes the capacity of `entities` a little more than `size`: doubling would waste a third of a node's
-/// memory.
-void fit_capacity(std::vector<Entity>& entities, size_t size) {
-  if (size <= entities.capacity() && entities.capacity() <= size + size / 4 + 64) return;
-  std::vector<Entity> resized;
-  resized.reserve(size + size / 16 + 16);
-  resized.assign(entities.begin(), entities.end());
-  entities.swap(resized);
+/// Calls `visit(entities)` for the consecutive parts of the entities of `state`.
+void visit_entity_runs(const RegionState& state, const auto& visit) {
+  size_t begin = 0;
+  for (const uint32_t end : state.departed_indices) {
+    visit(state.stepped.entities.subspan(begin, end - begin));
+    begin = end + 1;
+  }
+  visit(state.stepped.entities.subspan(begin));
+  visit(std::span(state.entities));
+}
+
+/// The positions of the agents among a few hundred evenly spaced entities.
+std::vector<Point3> sample_agents(const RegionState& state) {
+  constexpr size_t kMaxSampleCount = 384;
+  const size_t stride = state.count_entities() / kMaxSampleCount + 1;
+  std::vector<Point3> positions;
+  positions.reserve(kMaxSampleCount);
+  size_t index = 0;
+  visit_entity_runs(state, [&](std::span<const Entity> entities) {
+    for (; index < entities.size(); index += stride) {
+      if (entities[index].is_agent()) positions.push_back(entities[index].position);
+    }
+    index -= entities.size();
+  });
+  return positions;
 }
 
 }  // namespace
 
-void RegionState::begin_delta(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
-  delta.emplace().reserve(previous_delta_size + previous_delta_size / 2);
-  encode_changes(entities, next, departed_indices, *delta);
+Entity* RegionState::take_entities(Entity* output) {
+  visit_entity_runs(*this,
+                    [&](std::span<const Entity> run) { output = std::copy(run.begin(), run.end(), output); });
+  stepped = {};
+  departed_indices.clear();
+  entities = std::vector<Entity>();
+  return output;
 }
 
-void RegionState::keep_entities(std::span<const Entity> next, std::span<const uint32_t> departed_indices) {
-  THRONG_CHECK(std::ranges::adjacent_find(departed_indices, std::greater_equal()) == departed_indices.end());
-  entities.resize(next.size() - departed_indices.size());
-  for (size_t run = 0, begin = 0; run <= departed_indices.size(); ++run) {
-    const size_t end = run < departed_indices.size() ? departed_indices[run] : next.size();
-    std::copy(next.data() + begin, next.data() + end, entities.data() + begin - run);
-    begin = end + 1;
-  }
-  summary = summarize_entities(entities);
+std::span<Entity> RegionState::compact_entities() {
+  if (stepped.entities.empty()) return entities;
+  std::vector<Entity> all_entities;
+  all_entities.reserve(count_entities());
+  visit_entity_runs(*this, [&](std::span<const Entity> run) {
+    all_entities.insert(all_entities.end(), run.begin(), run.end());
+  });
+  stepped = {};
+  departed_indices.clear();
+  return entities = std::move(all_entities);
+}
+
+void RegionState::begin_delta(std::span<const Entity> previous, std::span<const Entity> next,
+                              std::span<const uint32_t> departed) {
+  delta.emplace().reserve(previous_delta_size + previous_delta_size / 2);
+  encode_changes(previous, next, departed, *delta);
+}
+
+void RegionState::keep_entities(EntitySlice next, std::span<const uint32_t> departed) {
+  THRONG_CHECK(std::ranges::adjacent_find(departed, std::greater_equal()) == departed.end());
+  stepped = std::move(next);
+  departed_indices.assign(departed.begin(), departed.end());
+  summary = {};
+  visit_entity_runs(*this, [&](std::span<const Entity> run) {
+    if (!run.empty()) summary += summarize_entities(run);
+  });
 }
 
 void RegionState::add_arrivals(std::span<Entity> arrivals) {
   std::ranges::sort(arrivals, {}, &Entity::id);
   if (delta) encode_snapshot(arrivals, *delta);
   summary += summarize_entities(arrivals);
-  fit_capacity(entities, entities.size() + arrivals.size());
   entities.insert(entities.end(), arrivals.begin(), arrivals.end());
 }
 
-RegionLoad RegionState::describe_load(CellKey key, const RegionMap& map) const {
+RegionLoad RegionState::describe_load(CellKey key, const RegionMap& map) {
   const SplitRule& rule = map.get_split_rule();
   const uint64_t agent_count = summary.agent_count;
-  RegionLoad load = {key, rule.compute_weight(agent_count, entities.size() - agent_count), ghost_count, cost};
+  RegionLoad load = {key, rule.compute_weight(agent_count, count_entities() - agent_count), ghost_count,
+                     cost};
+  load.entity_count = count_entities();
+  load.side_fractions = measure_side_fractions(map.find_region(key)->bounds, sample_agents(*this));
   const OctreeCell cell = make_root_cell(map.get_world_bounds()).get_descendant(key);
   if (rule.should_split(cell, load.weight)) {
-    std::vector<Point3> positions = sample_positions(entities, agent_count, load.weight);
+    std::vector<Point3> positions = sample_positions(compact_entities(), agent_count, load.weight);
     load.proposed_cells = propose_split(cell, rule, positions);
   }
   return load;
 }
 
 Record RegionState::take_record(CellKey key) {
-  Record record = {{key, RecordKind::kSnapshot, static_cast<uint32_t>(entities.size()), summary.digest}};
+  Record record = {{key, RecordKind::kSnapshot, static_cast<uint32_t>(count_entities()), summary.digest}};
   if (delta) {
     record.header.kind = RecordKind::kDelta;
     record.payload = *std::exchange(delta, std::nullopt);
     previous_delta_size = record.payload.size();
   } else {
+    compact_entities();
     // The survivors of the previous snapshot are still in order.
     const auto unsorted = std::ranges::is_sorted_until(entities, {}, &Entity::id);
     std::ranges::sort(unsorted, entities.end(), {}, &Entity::id);

@@ -14,7 +14,8 @@ namespace throng {
 
 struct Shard::State {
   ShardContext context;
-  /// Guards `early_messages`, the messages of `ticks`, and changes of `ticks` itself.
+  std::function<void()> progress_listener;
+  /// Guards the next five members.
   std::mutex mutex;
   EarlyMessages early_messages;
   /// The last tick whose output was taken, if there is one, and then the open ticks.
@@ -23,6 +24,9 @@ struct Shard::State {
   size_t first_open_index = 0;
   Tick sent_tick_count = 0;
   LoadMeter load_meter;
+  /// Of the last open tick.
+  Tick last_tick = 0;
+  std::shared_ptr<const RegionSet> last_targets;
   /// Those whose sources and targets are the targets of the last open tick.
   std::map<ExchangeKind, std::shared_ptr<const TickPlan>> steady_plans;
   /// The first tick of the current map, until its batches have been formed from known entity counts.
@@ -30,7 +34,7 @@ struct Shard::State {
   /// Of the first tick's sources, for use until a tick has finished.
   EntityCounts first_entity_counts;
   /// The last member, because its tasks use the others until it is destroyed.
-  TaskGraph graph{context.pool};
+  TaskGraph graph{context.pool, progress_listener};
 
   TickSchedule* find_tick(Tick tick) {
     const Tick index = ticks.empty() ? 0 : tick - ticks.front().get_computation().get_tick();
@@ -40,6 +44,9 @@ struct Shard::State {
   void open_tick(Tick tick, TickComputation::Kind kind, const std::shared_ptr<const TickPlan>& plan,
                  CongestionTablePointer table = nullptr) {
     const std::lock_guard lock(mutex);
+    if (ticks.empty()) sent_tick_count = tick;
+    last_tick = tick;
+    last_targets = plan->targets;
     TickSchedule& schedule = ticks.emplace_back(graph, context, tick, kind, plan, std::move(table),
                                                 ticks.empty() ? nullptr : &ticks.back());
     early_messages.deliver_messages(tick + 1, [&](const PeerMessage& message) {
@@ -49,11 +56,10 @@ struct Shard::State {
 
   void open_first_tick(Tick tick, TickComputation::Kind kind, const std::shared_ptr<RegionSet>& sources,
                        const RegionMapPointer& map) {
-    THRONG_CHECK(ticks.empty());
+    THRONG_CHECK(!last_targets);
     for (size_t index = 0; index < sources->regions.size(); ++index)
       first_entity_counts[sources->regions[index].key] = sources->states[index]->entities.size();
     sources->divide_into_batches(first_entity_counts, context.pool.get_thread_count());
-    sent_tick_count = tick;
     const std::shared_ptr<const RegionSet> targets = make_targets(map, *sources, first_entity_counts);
     if (map != sources->map) estimated_tick = tick;
     open_tick(tick, kind, make_plan(sources, targets, {true, is_decision_tick(tick)}));
@@ -79,22 +85,35 @@ struct Shard::State {
     return plan;
   }
 
+  ExchangeKind choose_next_kind(const RegionMapPointer& map) const {
+    const Tick tick = last_tick + 1;
+    return {map != last_targets->map || tick % map->get_intervals().round_ticks == 0, is_decision_tick(tick)};
+  }
+
+  /// Whether the batches were formed from estimates, and the entity counts are known now.
+  bool has_counted_entities() {
+    const std::lock_guard lock(mutex);
+    return estimated_tick && first_open_index > 0 &&
+           ticks.front().get_computation().get_tick() >= *estimated_tick;
+  }
+
+  EntityCounts count_entities() {
+    const std::lock_guard lock(mutex);
+    return first_open_index > 0 ? ticks.front().get_computation().count_entities() : first_entity_counts;
+  }
+
   /// Returns `sources` itself while the map and the batches stay.
   std::shared_ptr<const RegionSet> choose_targets(Tick tick, std::shared_ptr<const RegionSet> sources,
                                                   const RegionMapPointer& map) {
-    const TickComputation* const finished = first_open_index > 0 ? &ticks.front().get_computation() : nullptr;
-    if (map != sources->map) {
-      estimated_tick = tick;
-    } else if (estimated_tick && finished != nullptr && finished->get_tick() >= *estimated_tick) {
-      estimated_tick.reset();
-    } else {
+    if (map == sources->map && !has_counted_entities()) return sources;
+    const EntityCounts entity_counts = count_entities();
+    estimated_tick = map != sources->map ? std::optional(tick) : std::nullopt;
+    if (!estimated_tick && !sources->needs_new_batches(entity_counts, context.pool.get_thread_count()))
       return sources;
-    }
-    const std::shared_ptr<const RegionSet> targets =
-        make_targets(map, *sources, finished != nullptr ? finished->count_entities() : first_entity_counts);
-    return map == sources->map && targets->batches == sources->batches ? sources : targets;
+    return make_targets(map, *sources, entity_counts);
   }
 
+  /// Requires the lock.
   void take_output(std::vector<ShardOutput>& outputs) {
     TickSchedule& schedule = ticks[first_open_index];
     ShardOutput& output = outputs.emplace_back(schedule.take_output(context.pool.get_thread_count()));
@@ -103,14 +122,15 @@ struct Shard::State {
                         plan.targets->map->get_intervals().round_ticks,
                         first_open_index == 0 || plan.sources->map != plan.targets->map);
     if (output.load) load_meter.complete_report(*output.load);
-    const std::lock_guard lock(mutex);
     if (std::exchange(first_open_index, 1) == 1) ticks.pop_front();
   }
 };
 
-Shard::Shard(const Model& model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks)
+Shard::Shard(const Model& model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks,
+             std::function<void()> progress_listener)
     : state_(new State{{model, pool, node, retention_interval_ticks,
-                        choose_density_grid(parse_catalog_header(model.get_world().get_catalog_bytes()))}}) {}
+                        choose_density_grid(parse_catalog_header(model.get_world().get_catalog_bytes()))},
+                       std::move(progress_listener)}) {}
 
 Shard::~Shard() = default;
 
@@ -135,19 +155,28 @@ void Shard::begin_restored_tick(Tick tick, const RegionMapPointer& loaded_map,
 
 void Shard::begin_next_tick(const RegionMapPointer& map, CongestionTablePointer table) {
   State& state = *state_;
-  THRONG_CHECK(!state.ticks.empty());
-  const TickComputation& previous = state.ticks.back().get_computation();
-  const Tick tick = previous.get_tick() + 1;
-  const std::shared_ptr<const RegionSet> sources = previous.get_plan()->targets;
-  const ExchangeKind kind = {map != sources->map || tick % map->get_intervals().round_ticks == 0,
-                             is_decision_tick(tick)};
+  THRONG_CHECK(state.last_targets != nullptr);
+  const Tick tick = state.last_tick + 1;
+  const std::shared_ptr<const RegionSet> sources = state.last_targets;
+  const ExchangeKind kind = state.choose_next_kind(map);
   state.open_tick(tick, TickComputation::Kind::kStepped,
                   state.make_plan(sources, state.choose_targets(tick, sources, map), kind), std::move(table));
 }
 
-ShardProgress Shard::wait_for_progress() {
+bool Shard::has_next_plan(const RegionMapPointer& map) {
   State& state = *state_;
-  state.graph.wait_for_event();
+  return state.last_targets && map == state.last_targets->map && !state.has_counted_entities() &&
+         state.steady_plans.contains(state.choose_next_kind(map));
+}
+
+void Shard::wait_for_progress() {
+  state_->graph.wait_for_event();
+}
+
+ShardProgress Shard::take_progress() {
+  State& state = *state_;
+  state.graph.take_event();
+  const std::lock_guard lock(state.mutex);
   ShardProgress progress;
   for (size_t index = state.first_open_index; index < state.ticks.size(); ++index) {
     TickSchedule& schedule = state.ticks[index];

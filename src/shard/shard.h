@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -74,15 +75,17 @@ struct LoadedRegion {
 /// One node's regions during one generation. The first tick is an initial or a restored one. Several ticks
 /// may be open: there is no barrier between them, and each batch of regions steps as soon as its own
 /// neighbours allow, so that the regions far from a slow peer run ahead of those near it
-/// (journal/committed-step.md). Only the first tick of a round has messages. One thread calls the begin_*
-/// methods and wait_for_progress; the others are thread-safe. After an exception the shard can only be
-/// destroyed.
+/// (journal/committed-step.md). Only the first tick of a round has messages. Calls of the begin_* methods,
+/// has_next_plan and wait_for_progress must not overlap; the others are thread-safe. After an exception the
+/// shard can only be destroyed.
 class Shard {
  public:
   /// `model` and `pool` must outlive the shard.
   /// At each multiple of `retention_interval_ticks`, unless that is zero, all regions write retained
-  /// snapshots.
-  Shard(const Model& model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks = 0);
+  /// snapshots. The pool's workers call `progress_listener`, unless it is null, when take_progress has
+  /// something new.
+  Shard(const Model& model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks = 0,
+        std::function<void()> progress_listener = nullptr);
   ~Shard();
 
   /// Creates this node's entities of tick 0.
@@ -97,15 +100,21 @@ class Shard {
   /// the same pointer while it is unchanged. `table` is in force at the last open tick.
   void begin_next_tick(const RegionMapPointer& map, CongestionTablePointer table);
 
-  /// Computes until there is progress, or until nothing can be computed without a further message or tick.
-  /// The pool's workers, if it has any, also compute between calls. Throws CorruptDataError for a malformed
-  /// message, and Error when the model moves an entity beyond its Reach.
-  ShardProgress wait_for_progress();
+  /// Whether begin_next_tick with `map` reuses the routes of an earlier tick, and so takes only microseconds.
+  bool has_next_plan(const RegionMapPointer& map);
+
+  /// Returns when there is progress, or when nothing can be computed without a further message or tick. It
+  /// computes meanwhile if the pool has no workers; those compute without any call.
+  void wait_for_progress();
+
+  /// Throws CorruptDataError for a malformed message, and Error when the model has moved an entity beyond its
+  /// Reach.
+  ShardProgress take_progress();
 
   /// The message's tick need not be open yet. Repeated and unexpected messages are ignored.
   void add_message(PeerMessage message);
 
-  /// Whether wait_for_progress may return progress without a further message or tick.
+  /// Whether there may be progress without a further message or tick.
   bool is_active();
 
   /// The nodes whose messages the open `tick` lacks, ascending.

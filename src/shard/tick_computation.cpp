@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/chain.h"
+#include "storage/entity_codec.h"
 
 namespace throng {
 namespace {
@@ -16,9 +17,9 @@ constexpr size_t kMinSnapshotEntityCount = 256;
 struct BatchScratch {
   StepWorkspace workspace;
   std::vector<Entity> owned;
+  /// By region of the batch: its part of `owned`.
+  std::vector<std::span<const Entity>> source_parts;
   std::vector<Entity> ghosts;
-  std::vector<Entity> halo_stepped;
-  std::vector<Entity> halo_read;
   StepOutput output;
   EntityTransferBuilder transfers;
   std::vector<uint32_t> removed_indices;
@@ -32,19 +33,16 @@ BatchScratch& get_batch_scratch() {
 
 /// The first `count` entities of `buffer`, whose contents are lost.
 std::span<Entity> reuse_buffer(std::vector<Entity>& buffer, size_t count) {
-  if (buffer.size() < count) buffer = std::vector<Entity>(count);
+  if (buffer.size() < count) buffer = std::vector<Entity>(buffer.empty() ? count : count + count / 8);
   return std::span(buffer).first(count);
 }
 
-std::span<const Entity> concatenate_entities(const RegionSet& set, const RegionBatch& batch,
-                                             std::vector<Entity>& buffer) {
-  if (batch.end - batch.begin == 1) return set.states[batch.begin]->entities;
-  const auto states = std::span(set.states).subspan(batch.begin, batch.end - batch.begin);
-  size_t entity_count = 0;
-  for (const auto& state : states) entity_count += state->entities.size();
-  Entity* end = reuse_buffer(buffer, entity_count).data();
-  for (const auto& state : states) end = std::ranges::copy(state->entities, end).out;
-  return {buffer.data(), end};
+/// Makes the capacity of `entities`, whose contents are lost, a little more than `size`: doubling would waste
+/// a third of a node's memory.
+void fit_capacity(std::vector<Entity>& entities, size_t size) {
+  if (size <= entities.capacity() && entities.capacity() <= size + size / 4 + 64) return;
+  entities = std::vector<Entity>();
+  entities.reserve(size + size / 16 + 16);
 }
 
 void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record record) {
@@ -54,14 +52,14 @@ void append_record(std::vector<ReplicaRecords>& frames, NodeId replica, Record r
 }
 
 /// One stream for each of `peers`, with its state in `states`. A new map ends the streams of other nodes.
-template <typename State, typename Stream>
+template <typename Stream>
 void continue_streams(std::span<const NodeId> peers, bool starts_map,
-                      std::map<NodeId, std::shared_ptr<State>>& states, std::vector<Stream>& streams) {
+                      std::map<NodeId, std::shared_ptr<PeerStream>>& states, std::vector<Stream>& streams) {
   if (starts_map)
     std::erase_if(states, [&](const auto& entry) { return find_peer_index(peers, entry.first) == kNoIndex; });
   for (const NodeId peer : peers) {
-    std::shared_ptr<State>& state = states[peer];
-    if (!state) state = std::make_shared<State>();
+    std::shared_ptr<PeerStream>& state = states[peer];
+    if (!state) state = std::make_shared<PeerStream>();
     streams.push_back({state});
   }
 }
@@ -104,32 +102,60 @@ bool TickComputation::is_retained() const {
   return context_.retention_interval_ticks != 0 && tick_ % context_.retention_interval_ticks == 0;
 }
 
-std::span<Entity> TickComputation::take_entities(std::span<const EntityExchange::Input> inputs,
-                                                 std::initializer_list<EntitySlice EntityTransfer::*> slices,
-                                                 std::vector<Entity>& buffer) {
-  const auto visit_slices = [&](const auto& visit) {
-    for (const EntityExchange::Input& input : inputs) {
-      for (std::vector<EntityTransfer>& transfers : transfers_[input.producer]) {
-        for (const auto slice : slices) visit(transfers[input.link].*slice);
-      }
+void TickComputation::visit_slices(Inputs inputs, SliceMembers slices, const auto& visit) {
+  for (const EntityExchange::Input& input : inputs) {
+    for (std::vector<EntityTransfer>& transfers : transfers_[input.producer]) {
+      for (const auto slice : slices) visit(transfers[input.link].*slice);
     }
-  };
+  }
+}
+
+size_t TickComputation::count_transferred_entities(Inputs inputs, SliceMembers slices) {
   size_t entity_count = 0;
-  visit_slices([&](const EntitySlice& slice) { entity_count += slice.entities.size(); });
-  Entity* end = reuse_buffer(buffer, entity_count).data();
-  visit_slices([&](EntitySlice& slice) {
+  visit_slices(inputs, slices, [&](const EntitySlice& slice) { entity_count += slice.entities.size(); });
+  return entity_count;
+}
+
+std::span<Entity> TickComputation::take_entities(Inputs inputs, SliceMembers slices,
+                                                 std::vector<Entity>& buffer, size_t spare_count) {
+  Entity* end = reuse_buffer(buffer, count_transferred_entities(inputs, slices) + spare_count).data();
+  visit_slices(inputs, slices, [&](EntitySlice& slice) {
     end = std::copy(slice.entities.begin(), slice.entities.end(), end);
     slice = {};
   });
   return {buffer.data(), end};
 }
 
+std::span<const Entity> TickComputation::take_source_entities(const RegionBatch& batch, EntityArray& array) {
+  BatchScratch& scratch = get_batch_scratch();
+  const auto states = std::span(plan_->sources->states).subspan(batch.begin, batch.end - batch.begin);
+  // Otherwise the regions of other batches may share an array.
+  const bool has_same_batches = previous_ != nullptr && previous_->plan_->sources == plan_->sources;
+  size_t entity_count = 0;
+  for (const auto& state : states) {
+    entity_count += state->count_entities();
+    if (has_same_batches && !array) array = state->stepped.array;
+  }
+  const std::span<Entity> owned = reuse_buffer(scratch.owned, entity_count);
+  scratch.source_parts.clear();
+  Entity* begin = owned.data();
+  for (const auto& state : states) {
+    Entity* const end = state->take_entities(begin);
+    scratch.source_parts.emplace_back(std::exchange(begin, end), end);
+  }
+  if (!array) array = std::make_shared<std::vector<Entity>>();
+  fit_capacity(*array, entity_count);
+  return owned;
+}
+
 void TickComputation::step_batch(size_t batch_index) {
   BatchScratch& scratch = get_batch_scratch();
   const RegionBatch& batch = plan_->sources->batches[batch_index];
   SourceBatchResult& result = source_results_[batch_index];
-  const std::span<const Entity> owned = concatenate_entities(*plan_->sources, batch, scratch.owned);
+  EntityArray next;
+  const std::span<const Entity> owned = take_source_entities(batch, next);
   StepOutput& output = scratch.output;
+  output.next.swap(*next);
   std::span<const Entity> ghosts;
   if (kind_ == Kind::kStepped)
     ghosts = previous_->take_entities(previous_->plan_->exchange.get_batch_inputs(batch_index),
@@ -144,8 +170,9 @@ void TickComputation::step_batch(size_t batch_index) {
   result = {output.tally, output.congestion_sums, output.candidate_count};
   if (kind_ == Kind::kStepped) record_costs(batch, ghosts.size(), output, result);
 
+  output.next.swap(*next);
   scratch.transfers.clear_transfers();
-  route_output(batch, output);
+  route_output(batch, next, output);
   transfers_[batch_index].push_back(
       scratch.transfers.take_transfers(plan_->exchange.get_producer(batch_index).link_count));
 }
@@ -153,19 +180,25 @@ void TickComputation::step_batch(size_t batch_index) {
 void TickComputation::step_halo_batch(size_t halo_batch_index) {
   BatchScratch& scratch = get_batch_scratch();
   const std::span inputs = previous_->plan_->exchange.get_halo_inputs(halo_batch_index);
-  const std::span<const Entity> ghosts =
-      previous_->take_entities(inputs, {&EntityTransfer::ghosts}, scratch.ghosts);
-  std::vector<Entity>& read = scratch.halo_read;
-  std::vector<Entity>& stepped = scratch.halo_stepped;
-  read.assign(ghosts.begin(), ghosts.end());
+  const size_t arrival_count = previous_->count_transferred_entities(inputs, {&EntityTransfer::arrivals});
+  const std::span<Entity> ghosts =
+      previous_->take_entities(inputs, {&EntityTransfer::ghosts}, scratch.ghosts, arrival_count);
   const Tick round_ticks = plan_->sources->map->get_intervals().round_ticks;
-  const size_t traffic_count = plan_->sources->halo.batches[halo_batch_index].select_stepped(
-      previous_->take_entities(inputs, {&EntityTransfer::arrivals}, scratch.owned),
-      round_ticks - tick_ % round_ticks, stepped, read);
+  const Tick halo_step_count = round_ticks - tick_ % round_ticks;
+  const HaloBatch::StepBoxes& boxes =
+      plan_->sources->halo.batches[halo_batch_index].step_boxes[halo_step_count - 1];
+  PartitionCursor cursor = {reuse_buffer(scratch.owned, arrival_count).data(), ghosts.data() + ghosts.size()};
+  previous_->visit_slices(inputs, {&EntityTransfer::arrivals}, [&](EntitySlice& slice) {
+    partition_entities(slice.entities, boxes.pedestrian_boxes, boxes.traffic_boxes, cursor);
+    slice = {};
+  });
+  const std::span<const Entity> stepped(scratch.owned.data(), cursor.inside);
+  const std::span<const Entity> read(ghosts.data(), cursor.outside);
+  const size_t traffic_count = cursor.inside_traffic_count;
   if (stepped.empty()) return;
   StepOutput& output = scratch.output;
   context_.model.step_entities(tick_ - 1, *table_, stepped, read, scratch.workspace, output);
-  const size_t agent_count = std::ranges::count_if(stepped, &Entity::is_agent);
+  const size_t agent_count = cursor.inside_agent_count;
   halo_loads_[halo_batch_index] = {
       .halo_cost = StepWork{agent_count, stepped.size() - agent_count, read.size(), output.candidate_count,
                             output.counts.skipped_agent_count, output.counts.skipped_spawn_point_count,
@@ -187,7 +220,7 @@ void TickComputation::record_costs(const RegionBatch& batch, size_t ghost_count,
   const uint64_t batch_spawn_point_count = output.next.size() - batch_agent_count;
   for (uint32_t source = batch.begin; source < batch.end; ++source) {
     RegionState& state = *plan_->sources->states[source];
-    const size_t count = state.entities.size();
+    const size_t count = get_batch_scratch().source_parts[source - batch.begin].size();
     const uint64_t agent_count = state.summary.agent_count;
     const auto get_part = [](uint64_t total, uint64_t own_count, uint64_t batch_count) {
       return own_count == 0 ? 0 : total * own_count / batch_count;
@@ -207,13 +240,14 @@ void TickComputation::record_costs(const RegionBatch& batch, size_t ghost_count,
   }
 }
 
-void TickComputation::route_output(const RegionBatch& batch, StepOutput& output) {
+void TickComputation::route_output(const RegionBatch& batch, const EntityArray& next, StepOutput& output) {
   std::vector<uint32_t>& removed_indices = get_batch_scratch().removed_indices;
   std::span<Entity> births = output.births;
   KnownVehicles vehicles;
   if (kind_ == Kind::kStepped) vehicles = output.vehicle_positions;
   for (uint32_t source = batch.begin, offset = 0; source < batch.end; ++source) {
-    const uint32_t count = plan_->sources->states[source]->entities.size();
+    const std::span<const Entity> previous = get_batch_scratch().source_parts[source - batch.begin];
+    const uint32_t count = previous.size();
     removed_indices.clear();
     for (const uint32_t index : output.removed_indices) {
       if (index >= offset && index - offset < count) removed_indices.push_back(index - offset);
@@ -222,14 +256,16 @@ void TickComputation::route_output(const RegionBatch& batch, StepOutput& output)
     const std::span<Entity> other_births = std::ranges::partition(births, [&](const Entity& birth) {
       return source + 1 == batch.end || plan_->exchange.is_within_reach(source, birth);
     });
-    route_source(source, {std::span(output.next).subspan(offset, count), removed_indices,
-                          births.first(births.size() - other_births.size()), vehicles});
+    route_source(source, previous, next,
+                 {std::span(*next).subspan(offset, count), removed_indices,
+                  births.first(births.size() - other_births.size()), vehicles});
     births = other_births;
     offset += count;
   }
 }
 
-void TickComputation::route_source(size_t source, const SourceEntities& stepped) {
+void TickComputation::route_source(size_t source, std::span<const Entity> previous, const EntityArray& next,
+                                   const SourceEntities& stepped) {
   BatchScratch& scratch = get_batch_scratch();
   const Region& region = plan_->sources->regions[source];
   RegionState& state = *plan_->sources->states[source];
@@ -244,9 +280,9 @@ void TickComputation::route_source(size_t source, const SourceEntities& stepped)
   const bool has_periodic_snapshots = retention_ticks == 0 || retention_ticks > kSnapshotIntervalTicks;
   if (state.has_chain && plan_->targets->regions[successor].replica == region.replica &&
       !(has_periodic_snapshots && is_snapshot_due(region.key, tick_)) && !is_retained()) {
-    state.begin_delta(stepped.entities, scratch.departed_indices);
+    state.begin_delta(previous, stepped.entities, scratch.departed_indices);
   }
-  state.keep_entities(stepped.entities, scratch.departed_indices);
+  state.keep_entities({next, stepped.entities}, scratch.departed_indices);
 }
 
 SharedBytes TickComputation::encode_message(size_t receiver) {
@@ -272,7 +308,7 @@ SharedBytes TickComputation::encode_message(size_t receiver) {
   std::vector<Entity> entities;
   stream.entity_count +=
       take_entities(inputs, {&EntityTransfer::arrivals, &EntityTransfer::ghosts}, entities).size();
-  stream.state->encode_set(entities, payload);
+  stream.state->encode_set(tick_, std::move(entities), payload);
   stream.byte_count = payload.size();
   return share_bytes(std::move(payload));
 }
@@ -292,9 +328,9 @@ void TickComputation::decode_message(size_t sender, ByteSpan payload) {
     moved_count += entities.size();
     parts[index] = route_foreign_entities(sender, entities);
   });
-  apply_delta(reader, *stream.state);
-  parts.push_back(route_foreign_entities(sender, *stream.state));
-  stream.entity_count = moved_count + stream.state->size();
+  const std::span<const Entity> streamed = stream.state->decode_set(tick_, reader);
+  parts.push_back(route_foreign_entities(sender, streamed));
+  stream.entity_count = moved_count + streamed.size();
 }
 
 std::vector<EntityTransfer> TickComputation::route_foreign_entities(size_t foreign_producer,
@@ -330,10 +366,12 @@ std::vector<Record> TickComputation::take_records(CellKey key, RegionState& stat
   std::vector<Record> records;
   records.push_back(state.take_record(key));
   if (is_retained()) records.push_back({{key, RecordKind::kRetained}});
-  if (context_.density_grid.is_sampled(tick_) && !state.entities.empty())
-    records.push_back(
-        {{key, RecordKind::kDensity},
-         encode_density(context_.density_grid, context_.model.get_world().get_mesh(), state.entities)});
+  if (context_.density_grid.is_sampled(tick_) && state.count_entities() > 0) {
+    const std::span<const Entity> entities = state.compact_entities();
+    records.push_back({{key, RecordKind::kDensity},
+                       encode_density(context_.density_grid, context_.model.get_world().get_mesh(), entities,
+                                      context_.model.sample_roads(tick_, entities))});
+  }
   return records;
 }
 

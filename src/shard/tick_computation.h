@@ -6,9 +6,9 @@
 
 #include "shard/entity_exchange.h"
 #include "shard/load_meter.h"
+#include "shard/peer_stream.h"
 #include "shard/shard.h"
 #include "storage/density.h"
-#include "storage/entity_codec.h"
 
 namespace throng {
 
@@ -55,7 +55,7 @@ class TickComputation {
   /// fills its transfers. Requires that the previous tick has filled the transfers to that batch.
   void step_halo_batch(size_t halo_batch_index);
 
-  /// A message has the number of its snapshots, each of those with its size, and then a delta of the stream.
+  /// A message has the number of its snapshots, each of those with its size, and then a set of the stream.
   /// The snapshots hold the regions that change their owner, and are encoded and decoded in parallel.
   /// Requires that the earlier ticks have encoded their messages to the same peer.
   SharedBytes encode_message(size_t receiver);
@@ -73,6 +73,8 @@ class TickComputation {
   EntityCounts count_entities() const;
 
  private:
+  using Inputs = std::span<const EntityExchange::Input>;
+  using SliceMembers = std::initializer_list<EntitySlice EntityTransfer::*>;
   struct SourceBatchResult {
     StepTally tally;
     KeyedSums congestion_sums;
@@ -87,12 +89,11 @@ class TickComputation {
   /// The last state of each peer's stream. On both sides, a stream ends at the first tick of a map in which
   /// it has no message. Only the constructors use this table.
   struct StreamStates {
-    std::map<NodeId, std::shared_ptr<EntityStreamEncoder>> outgoing;
-    std::map<NodeId, std::shared_ptr<std::vector<Entity>>> incoming;
+    std::map<NodeId, std::shared_ptr<PeerStream>> outgoing;
+    std::map<NodeId, std::shared_ptr<PeerStream>> incoming;
   };
-  template <typename State>
-  struct PeerStream {
-    std::shared_ptr<State> state;
+  struct StreamMessage {
+    std::shared_ptr<PeerStream> state;
     /// Of this tick's message.
     size_t entity_count = 0;
     size_t byte_count = 0;
@@ -100,14 +101,22 @@ class TickComputation {
 
   bool is_retained() const;
   bool is_load_due() const { return tick_ % plan_->targets->map->get_intervals().report_ticks == 0; }
-  /// Moves the `slices` of the transfers of `inputs` to the start of `buffer`, and returns them.
-  std::span<Entity> take_entities(std::span<const EntityExchange::Input> inputs,
-                                  std::initializer_list<EntitySlice EntityTransfer::*> slices,
-                                  std::vector<Entity>& buffer);
+  /// Calls `visit(slice)` for the `slices` of the transfers of `inputs`.
+  void visit_slices(Inputs inputs, SliceMembers slices, const auto& visit);
+  size_t count_transferred_entities(Inputs inputs, SliceMembers slices);
+  /// Moves them to the start of `buffer`, which has room for `spare_count` more, and returns them.
+  std::span<Entity> take_entities(Inputs inputs, SliceMembers slices, std::vector<Entity>& buffer,
+                                  size_t spare_count = 0);
   void record_costs(const RegionBatch& batch, size_t ghost_count, const StepOutput& output,
                     SourceBatchResult& result);
-  void route_output(const RegionBatch& batch, StepOutput& output);
-  void route_source(size_t source, const SourceEntities& stepped);
+  /// Moves the entities of the batch's regions to scratch memory, and returns them. Sets `array` to one with
+  /// room for as many: that of their last step, which is in the cache now, or else a new one.
+  std::span<const Entity> take_source_entities(const RegionBatch& batch, EntityArray& array);
+  /// `next` replaces `output.next`.
+  void route_output(const RegionBatch& batch, const EntityArray& next, StepOutput& output);
+  /// `stepped.entities` are the part of `next` that follows from `previous`.
+  void route_source(size_t source, std::span<const Entity> previous, const EntityArray& next,
+                    const SourceEntities& stepped);
   std::vector<EntityTransfer> route_foreign_entities(size_t foreign_producer,
                                                      std::span<const Entity> entities) const;
   std::vector<Record> take_records(CellKey key, RegionState& state) const;
@@ -124,8 +133,8 @@ class TickComputation {
   std::vector<TickLoad> halo_loads_;
   std::vector<TargetResult> target_results_;
   const std::shared_ptr<StreamStates> stream_states_;
-  std::vector<PeerStream<EntityStreamEncoder>> outgoing_streams_;
-  std::vector<PeerStream<std::vector<Entity>>> incoming_streams_;
+  std::vector<StreamMessage> outgoing_streams_;
+  std::vector<StreamMessage> incoming_streams_;
 };
 
 /// The index of `peer` in `peers`, or kNoIndex.

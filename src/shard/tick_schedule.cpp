@@ -81,8 +81,8 @@ void TickSchedule::add_message_tasks(TickSchedule* previous) {
       dependencies.push_back(previous_index != kNoIndex ? &previous->encode_tasks_[previous_index]
                                                         : &previous->sent_task_);
     }
-    // Without workers, returning each message by itself would interrupt the computation of the others.
-    graph_.add_task(encode_tasks_[index], {order, graph_.has_workers()}, dependencies,
+    // On one thread, returning each message by itself would interrupt the computation of the others.
+    graph_.add_task(encode_tasks_[index], {order, graph_.get_thread_count() > 1}, dependencies,
                     [this, index] { outgoing_payloads_[index] = computation_.encode_message(index); });
     encode_tasks.push_back(&encode_tasks_[index]);
   }

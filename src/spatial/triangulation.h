@@ -32,6 +32,8 @@ class Triangulation {
   const Point2& get_start(uint32_t edge) const { return vertices_[edges_[edge].origin]; }
   const Point2& get_end(uint32_t edge) const { return get_start(get_next(edge)); }
 
+  void prefetch_edge(uint32_t edge) const { __builtin_prefetch(&edges_[edge]); }
+
   /// kNoIndex on the enclosing box.
   uint32_t get_twin(uint32_t edge) const { return edges_[edge].twin; }
 

@@ -47,15 +47,11 @@ void decompress_bytes(ByteReader& reader, std::span<uint8_t> output) {
     throw CorruptDataError("block does not decompress to {} bytes", output.size());
 }
 
-}  // namespace
-
-void append_block(ByteSpan bytes, Bytes& output) {
+void compress_block(ZSTD_CCtx* context, ByteSpan bytes, Bytes& scratch, Bytes& output) {
   if (bytes.size() >= kMinCompressedSize) {
-    thread_local const Compressor context = make_compressor();
     const size_t capacity = ZSTD_compressBound(bytes.size());
-    thread_local Bytes scratch;
     uint8_t* const buffer = grow_buffer(scratch, capacity);
-    const size_t size = ZSTD_compress2(context.get(), buffer, capacity, bytes.data(), bytes.size());
+    const size_t size = ZSTD_compress2(context, buffer, capacity, bytes.data(), bytes.size());
     if (ZSTD_getErrorCode(size) == ZSTD_error_memory_allocation) throw std::bad_alloc();
     THRONG_CHECK(!ZSTD_isError(size));
     if (size < bytes.size()) {
@@ -66,6 +62,21 @@ void append_block(ByteSpan bytes, Bytes& output) {
     }
   }
   append_raw_block(bytes, output);
+}
+
+}  // namespace
+
+void append_block(ByteSpan bytes, Bytes& output) {
+  thread_local const Compressor context = make_compressor();
+  thread_local Bytes scratch;
+  compress_block(context.get(), bytes, scratch, output);
+}
+
+void append_repetitive_block(ByteSpan bytes, Bytes& output) {
+  const Compressor context(check_allocation(ZSTD_createCCtx()), ZSTD_freeCCtx);
+  THRONG_CHECK(!ZSTD_isError(ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, 1)));
+  Bytes scratch;
+  compress_block(context.get(), bytes, scratch, output);
 }
 
 void append_raw_block(ByteSpan bytes, Bytes& output) {
@@ -81,6 +92,11 @@ ByteSpan read_block(ByteReader& reader, size_t max_size, Bytes& buffer) {
   const std::span output(grow_buffer(buffer, size), size);
   decompress_bytes(reader, output);
   return output;
+}
+
+void skip_block(ByteReader& reader) {
+  const uint64_t header = reader.read_varint();
+  reader.read_bytes(header % 2 == 0 ? header / 2 : reader.read_varint());
 }
 
 void copy_block(ByteReader& reader, std::span<uint8_t> output) {

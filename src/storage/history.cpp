@@ -79,8 +79,8 @@ bool History::is_finished() const {
   return final_tick_ && *final_tick_ < get_committed_tick_count();
 }
 
-TickSummary History::get_summary(Tick tick) const {
-  return decode_summary(archive_->get_bytes(ticks_.get_value(tick).summary).bytes);
+TickSummary History::get_summary(Tick tick, bool has_table) const {
+  return decode_summary(archive_->get_bytes(ticks_.get_value(tick).summary).bytes, has_table);
 }
 
 Layout History::get_layout(Tick tick) const {

@@ -152,7 +152,8 @@ class History {
   /// Whether the final tick is committed.
   bool is_finished() const;
 
-  TickSummary get_summary(Tick tick) const;
+  /// Without `has_table` it omits the congestion table, which takes milliseconds to decode in a large run.
+  TickSummary get_summary(Tick tick, bool has_table = true) const;
   /// Of the summary, and much faster.
   Generation get_generation(Tick tick) const { return ticks_.get_value(tick).generation; }
   /// The layout under which the records of `tick` were written, by the generation in its summary.

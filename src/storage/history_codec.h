@@ -12,7 +12,7 @@ void write_summary(const TickSummary& summary, stored::TickSummary& message);
 TickSummary read_summary(const stored::TickSummary& message);
 
 /// Throws CorruptDataError.
-TickSummary decode_summary(ByteSpan bytes);
+TickSummary decode_summary(ByteSpan bytes, bool has_table = true);
 
 /// An encoded batch whose summaries and layouts are located, and not decoded.
 struct BatchIndex {

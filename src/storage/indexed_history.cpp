@@ -74,8 +74,8 @@ Generation IndexedHistory::get_generation(Tick tick) const {
   return load_batch(find_batch_key(tick))->get_entry(tick).generation;
 }
 
-TickSummary IndexedHistory::get_summary(Tick tick) const {
-  return decode_summary(load_batch(find_batch_key(tick))->get_entry(tick).bytes);
+TickSummary IndexedHistory::get_summary(Tick tick, bool has_table) const {
+  return decode_summary(load_batch(find_batch_key(tick))->get_entry(tick).bytes, has_table);
 }
 
 Layout IndexedHistory::get_layout(Tick tick) const {

@@ -31,7 +31,7 @@ class IndexedHistory {
   uint32_t get_max_region_depth() const { return totals_.max_region_depth; }
   std::vector<CommitMark> list_commits() const { return source_.read_history().list_commits(); }
   Generation get_generation(Tick tick) const;
-  TickSummary get_summary(Tick tick) const;
+  TickSummary get_summary(Tick tick, bool has_table = true) const;
   Layout get_layout(Tick tick) const;
 
  private:

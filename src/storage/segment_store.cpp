@@ -89,14 +89,15 @@ std::set<uint64_t> SegmentStore::read_own_whole_records(Generation generation, T
   };
   OpenSegment segment;
   std::vector<Frame> frames = read_frames(generation, tick, is_needed, segment);
-  for (const Frame& frame : frames) {
-    for (const Record& record : frame.records)
-      kinds[record.header.region].second |= 1U << static_cast<int>(record.header.kind);
-  }
+  // A damaged directory lists nothing, so equal masks do not imply a state record.
   std::set<uint64_t> whole_regions;
-  for (const auto& [region, masks] : kinds) {
-    if (masks.first == masks.second) whole_regions.insert(region);
+  for (const Frame& frame : frames) {
+    for (const Record& record : frame.records) {
+      kinds[record.header.region].second |= 1U << static_cast<int>(record.header.kind);
+      if (record.header.is_state()) whole_regions.insert(record.header.region);
+    }
   }
+  std::erase_if(whole_regions, [&](uint64_t region) { return kinds[region].first != kinds[region].second; });
   for (Frame& frame : frames) {
     std::erase_if(frame.records,
                   [&](const Record& record) { return !whole_regions.contains(record.header.region); });

@@ -39,31 +39,44 @@ void SpanIndex::remove_record(const RecordId& id) {
   const std::lock_guard lock(mutex_);
   if (intervals_) {
     const auto entry = find_interval(id);
-    if (entry == intervals_->end() || entry->second.last_tick < id.tick) return;
+    const bool is_indexed = entry != intervals_->end() && entry->second.last_tick >= id.tick;
+    if (!is_indexed && !is_scanning_) return;
     // The next snapshot after the gap is not known without another scan.
-    intervals_.reset();
+    if (is_indexed) intervals_.reset();
   }
   unreadable_records_.insert(id);
 }
 
+void SpanIndex::scan_logs(std::span<FrameLog* const> logs) {
+  OpenSegment segment;
+  for (FrameLog* log : logs) {
+    log->visit_ticks([&](Generation generation, Tick tick) {
+      const auto insert_state = [&](const RecordHeader& header) {
+        const RecordId id{generation, tick, header.region};
+        const std::lock_guard lock(mutex_);
+        if (intervals_ && header.is_state() && !unreadable_records_.contains(id))
+          insert_record(id, header.kind);
+        return false;
+      };
+      log->read_frames(generation, tick, insert_state, segment);
+    });
+  }
+}
+
 std::vector<RecordSpan> SpanIndex::list_spans(std::span<FrameLog* const> logs) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard listing_lock(listing_mutex_);
   uint64_t removal_count = 0;
   for (const FrameLog* log : logs) removal_count += log->get_removal_count();
-  if (!intervals_ || removal_count != log_removal_count_) {
+  std::unique_lock lock(mutex_);
+  // Retention removes segments throughout a run, and the commits must not wait for each scan that follows.
+  while (!intervals_ || removal_count != log_removal_count_ || is_scanning_) {
     log_removal_count_ = removal_count;
     intervals_.emplace();
-    OpenSegment segment;
-    for (FrameLog* log : logs) {
-      log->visit_ticks([&](Generation generation, Tick tick) {
-        const auto insert_state = [&](const RecordHeader& header) {
-          const RecordId id{generation, tick, header.region};
-          if (header.is_state() && !unreadable_records_.contains(id)) insert_record(id, header.kind);
-          return false;
-        };
-        log->read_frames(generation, tick, insert_state, segment);
-      });
-    }
+    is_scanning_ = true;
+    lock.unlock();
+    scan_logs(logs);
+    lock.lock();
+    is_scanning_ = false;
   }
   std::vector<RecordSpan> spans;
   for (const auto& [key, interval] : *intervals_) {

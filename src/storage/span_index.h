@@ -30,6 +30,7 @@ class SpanIndex {
  public:
   void add_record(Generation generation, Tick tick, const RecordHeader& header);
   void remove_record(const RecordId& id);
+  /// It may read all of `logs`, and meanwhile does not block the other methods.
   std::vector<RecordSpan> list_spans(std::span<FrameLog* const> logs);
 
  private:
@@ -44,8 +45,13 @@ class SpanIndex {
   /// The interval of the same generation and region that starts last at or before `id`, or the end.
   Intervals::iterator find_interval(const RecordId& id);
   void insert_record(const RecordId& id, RecordKind kind);
+  /// Adds the records of `logs` to `intervals_`, while those exist.
+  void scan_logs(std::span<FrameLog* const> logs);
 
+  /// Held throughout list_spans, and taken before `mutex_`, which guards the other members.
+  std::mutex listing_mutex_;
   std::mutex mutex_;
+  bool is_scanning_ = false;
   std::optional<Intervals> intervals_;
   uint64_t log_removal_count_ = 0;
   std::set<RecordId> unreadable_records_;

@@ -19,10 +19,18 @@ class RoadFootprint {
     int32_t radius_mm = 0;
   };
 
-  /// `capsules` may be empty.
-  static void add_sections(const std::vector<Capsule>& capsules, WorldFileWriter& writer);
+  /// The rules depend on the footprint, so until a contraflow they use that of road network 0 alone.
+  enum class Scope : uint8_t { kAllNetworks, kFirstNetwork };
 
-  explicit RoadFootprint(const WorldFile& file);
+  /// `capsules` may be empty. A world without contraflow needs only kAllNetworks.
+  static void add_sections(const std::vector<Capsule>& capsules, Scope scope, WorldFileWriter& writer);
+
+  /// The scope of the rules while a run uses `network`.
+  static Scope get_scope(uint32_t network) {
+    return network == 0 ? Scope::kFirstNetwork : Scope::kAllNetworks;
+  }
+
+  explicit RoadFootprint(const WorldFile& file, Scope scope = Scope::kAllNetworks);
 
   /// Whether the grid and the indices fit their sections, and no length is negative.
   bool has_valid_indices() const;
@@ -30,9 +38,6 @@ class RoadFootprint {
   const Capsule& get_capsule(uint32_t index) const { return capsules_[index]; }
 
   bool contains(const Point3& point) const;
-
-  /// Prefetches what `contains(point)` reads.
-  void prefetch_capsules(const Point3& point) const;
 
   /// Overwrites `capsules` with the distinct indices of those that make `intersects(box)` true.
   void list_capsules(const Box3& box, std::vector<uint32_t>& capsules) const;
@@ -47,6 +52,8 @@ class RoadFootprint {
   std::vector<Box3> list_boxes(const Box3& box) const;
 
  private:
+  RoadFootprint(const WorldFile& file, const std::string& section_prefix);
+
   struct Grid {
     Box3 bounds = kEmptyBox;
     int32_t cell_bits = 14;

@@ -1,6 +1,8 @@
 """Copies and backups of a local cluster's directory."""
 
+import concurrent.futures
 import contextlib
+import fcntl
 import json
 import shutil
 import socket
@@ -204,7 +206,29 @@ def test_recovery_keeps_etcd_when_a_node_does_not_start(tmp_path, scenario):
 def test_a_restart_keeps_a_port_that_a_killed_process_releases_late(tmp_path):
     with start_cluster(tmp_path / "cluster", *SIZE_OPTIONS) as cluster:
         url = cluster.url
-    with socket.create_server(("127.0.0.1", int(url.rpartition(":")[2]))) as listener:
+
+    def create_listener():
+        # A killed coordinator can release its port after its lock, for which `cluster down` waits.
+        with contextlib.suppress(OSError):
+            return socket.create_server(("127.0.0.1", int(url.rpartition(":")[2])))
+
+    with wait_until(create_listener) as listener:
         threading.Timer(0.5, listener.close).start()
         with start_cluster(tmp_path / "cluster") as cluster:
             assert cluster.url == url
+
+
+def test_a_restart_replaces_a_killed_process_that_releases_its_lock_late(tmp_path):
+    with start_cluster(tmp_path / "cluster", *SIZE_OPTIONS) as cluster:
+        cluster.kill_processes(cluster.list_processes("node"))
+        with (
+            open(cluster.directory / "locks/node-0", "w") as lock,
+            concurrent.futures.ThreadPoolExecutor() as executor,
+        ):
+            fcntl.lockf(lock, fcntl.LOCK_EX)
+            restart = executor.submit(run_throng, "cluster", "up", "--dir", cluster.directory, timeout=None)
+            # Node 1 starts after the lock of node 0 has been tested.
+            wait_until(lambda: cluster.list_processes("node")[1]["pid"])
+            lock.close()
+            restart.result()
+        assert all(process["pid"] for process in cluster.list_processes())

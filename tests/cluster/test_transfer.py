@@ -4,9 +4,18 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
-from throng_cli import EXIT_BAD_INPUT, EXIT_UNAVAILABLE, call_throng, is_running, run_throng, wait_until
+from throng_cli import (
+    EXIT_BAD_INPUT,
+    EXIT_UNAVAILABLE,
+    call_throng,
+    is_running,
+    make_command,
+    run_throng,
+    wait_until,
+)
 
 
 def describe_run(run, ticks=(0, 100, 150, 300)):
@@ -107,6 +116,29 @@ def test_a_download_continues_after_its_committed_ticks(cluster, scenario, refer
     other_run = cluster.submit_run(scenario, "--ticks", 1, "--wait")
     result = call_throng("cluster", "download", other_run, "--output", download)
     assert (result.returncode, "already holds a run" in result.stderr) == (EXIT_BAD_INPUT, True)
+
+
+def test_a_download_waits_for_unreachable_ticks(cluster, scenario, reference_run, tmp_path):
+    run = cluster.submit_run(scenario, "--wait")
+    cluster.wait_for_replication()
+    # The history stays readable, while no node has the records.
+    paths = list(cluster.directory.glob("nodes/*/runs/*/state-*.segment"))
+    nodes = cluster.list_processes("node")
+    cluster.kill_processes(nodes)
+    for path in paths:
+        path.rename(path.with_suffix(".hidden"))
+    cluster.restart_processes(nodes)
+    command = make_command("cluster", "download", run, "--output", tmp_path / "download")
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as download:
+        assert "waiting up to 120 s" in download.stderr.readline()
+        nodes = cluster.list_processes("node")
+        cluster.kill_processes(nodes)
+        for path in paths:
+            path.with_suffix(".hidden").replace(path)
+        cluster.restart_processes(nodes)
+        _, log = download.communicate()
+    assert download.returncode == 0, log
+    assert describe_run(tmp_path / "download") == describe_run(reference_run)
 
 
 def test_an_unfinished_run_is_copied_once_it_is_cancelled(cluster, long_scenario, tmp_path):

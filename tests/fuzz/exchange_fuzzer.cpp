@@ -40,7 +40,10 @@ void test_input(ByteSpan input) {
   shard.begin_next_tick(exchange.map, exchange.model.get_initial_table());
   // The next tick is not stepped: the model trusts the fields of entities, which only the run's nodes write.
   shard.add_message({1, NodeId{1}, share_bytes({input.begin(), input.end()})});
-  while (shard.is_active()) shard.wait_for_progress();
+  while (shard.is_active()) {
+    shard.wait_for_progress();
+    shard.take_progress();
+  }
 }
 
 }  // namespace throng

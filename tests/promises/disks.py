@@ -1,6 +1,7 @@
 """Damages and inspects data directories, by the layout of docs/formats.md."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import struct
@@ -19,6 +20,24 @@ def replace_contents(directory, source=None):
         (shutil.rmtree if path.is_dir() else os.unlink)(path)
     if source:
         shutil.copytree(source, directory, dirs_exist_ok=True)
+
+
+def list_file_versions(directories, run_ids):
+    paths = (path for item in directories for run in run_ids for path in Path(item, "runs", run).glob("*"))
+    return {(path, (status := path.stat()).st_ino, status.st_size) for path in paths}
+
+
+def copy_runs(directories, run_ids, destination):
+    """Copies the runs' files from `directories`, by node ID. Returns False if one has changed meanwhile."""
+    replace_contents(destination)
+    try:
+        versions = list_file_versions(directories.values(), run_ids)
+        for (node, directory), run_id in itertools.product(directories.items(), run_ids):
+            if (source := Path(directory, "runs", run_id)).exists():
+                shutil.copytree(source, Path(destination, str(node), "runs", run_id))
+        return versions == list_file_versions(directories.values(), run_ids)
+    except (FileNotFoundError, shutil.Error):
+        return False
 
 
 def truncate_files(directory, generator):

@@ -154,7 +154,10 @@ class FaultInjector:
                 disks.replace_contents(process["data_directory"])
 
     def make_run_directory(self, run, nodes):
-        """A run directory whose records are those on the disks of `nodes`."""
+        """A run directory whose records are those on the disks of `nodes` at one instant.
+
+        A live disk would not do: a node may replace a repair segment while the audit reads it.
+        """
         directory = Path(tempfile.mkdtemp(dir=self.scratch_directory))
         reference_directory = self.references.get_reference(run.definition).directory
         manifest = json.loads((reference_directory / "run.json").read_text())
@@ -163,12 +166,20 @@ class FaultInjector:
         (directory / "run.json").write_text(json.dumps(manifest))
         shutil.copy(reference_directory / "catalog.bin", directory)
         (directory / "nodes").mkdir()
-        for node in nodes:
-            (directory / "nodes" / str(node["id"])).symlink_to(node["data_directory"])
+        sources = {node["id"]: node["data_directory"] for node in nodes}
+        run_ids = [run.id, *(ancestor["run"] for ancestor in run.ancestors)]
+        wait_until(lambda: disks.copy_runs(sources, run_ids, directory / "nodes"), PROGRESS_TIMEOUT_S)
         return directory
 
-    def audit_run(self, clients, run, directory, removed_host):
-        """Returns whether `directory` has every tick of `run`."""
+    def audit_run(self, clients, run, nodes, removed_host):
+        """Returns whether the disks of `nodes` have every tick of `run`."""
+        directory = self.make_run_directory(run, nodes)
+        try:
+            return self.read_run_directory(clients, run, directory, removed_host)
+        finally:
+            shutil.rmtree(directory)
+
+    def read_run_directory(self, clients, run, directory, removed_host):
         options = {"is_required": True, "removed_host": removed_host}
         answer = clients.request_digest(run, location=directory, **options)
         if answer and answer["tick_count"] > run.definition["last_tick"]:
@@ -189,11 +200,7 @@ class FaultInjector:
             # A queued fork's ticks are its parent's until it has a history of its own.
             is_queued = run.ancestors and run.tick_count <= run.ancestors[0]["last_shared_tick"] + 1
             if len(run.ancestors) <= 1 and not is_queued and not run.end_operation:
-                yield (
-                    run,
-                    self.make_run_directory(run, [node for node in nodes if node["host"] != host]),
-                    host,
-                )
+                yield run, [node for node in nodes if node["host"] != host], host
 
     def audit_without_each_host(self, nodes):
         hosts = [host for host in {node["host"] for node in nodes} if self.damaged_hosts <= {host}]

@@ -123,7 +123,8 @@ def start_namespace_cluster(directory):
     environment = {"THRONG_CREDENTIALS": str(directory / "credentials/client")}
     with enter_private_network(), mock.patch.dict(os.environ, environment):
         try:
-            run_ip_commands(["link add switch up type bridge", "address add 192.0.2.100/24 dev switch"])
+            run_ip_commands(["link set lo up", "link add switch up type bridge"])
+            run_ip_commands(["address add 192.0.2.100/24 dev switch"])
             for machine in range(MACHINE_COUNT):
                 cluster.add_machine(machine)
             yield cluster

@@ -20,6 +20,13 @@ using testing::Not;
 constexpr const char* kMissMessage = "for lack of a cost slice";
 constexpr const char* kTimeoutMessage = "searching routes locally";
 
+ReferenceRun compile_reference_run(const std::string& scenario_text) {
+  const auto world = compile_test_world(scenario_text);
+  RunDefinition definition = make_run_definition(*world);
+  definition.model_version = kModelVersion;
+  return {world, std::move(definition)};
+}
+
 /// Crowds queue at the gates of three distant districts. A gate and a shelter close meanwhile.
 const ReferenceRun& get_district_run() {
   static const ReferenceRun run = [] {
@@ -32,10 +39,26 @@ const ReferenceRun& get_district_run() {
           "  - {{id: crowd-{0}, area: {1}, count: 40, start: 0, end: 12, exits: [shelter-{0}]}}\n", district,
           format_rectangle(x + 180, 80, x + 188, 86));
     }
-    const auto world = compile_test_world(text);
-    RunDefinition definition = make_run_definition(*world);
-    definition.model_version = kModelVersion;
-    return ReferenceRun(world, std::move(definition));
+    return compile_reference_run(text);
+  }();
+  return run;
+}
+
+/// Each of 12 crowds in one hall queues for its own exit, so every node needs slices from every other.
+const ReferenceRun& get_hall_run() {
+  static const ReferenceRun run = [] {
+    std::string exits;
+    std::string groups;
+    for (int index = 0; index < 12; ++index) {
+      const int x = 20 * index;
+      exits += fmt::format("  - {{id: exit-{}, area: {}, flow_limit: 0.1}}\n", index,
+                           format_rectangle(x + 9, 0, x + 10, 1));
+      groups += fmt::format("  - {{id: crowd-{0}, area: {1}, count: 15, exits: [exit-{0}]}}\n", index,
+                            format_rectangle(x + 5, 2, x + 15, 10));
+    }
+    return compile_reference_run(
+        fmt::format("duration: 35\nlevels: [{{id: hall, walkable: {}}}]\nexits:\n{}groups:\n{}",
+                    format_rectangle(0, 0, 240, 12), exits, groups));
   }();
   return run;
 }
@@ -136,6 +159,17 @@ SIMULATION_TEST(CostSliceTest, AHungSolverDelaysAStepOnlyUntilTheTimeout) {
   EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
   EXPECT_THAT(cluster.get_log(), HasSubstr(kTimeoutMessage));
   EXPECT_LT(cluster.get_longest_commit_gap(commit_count), 2s);
+}
+
+SIMULATION_TEST(CostSliceTest, AStepHardlyWaitsForOneLateSolverOfMany) {
+  SharingCluster cluster;
+  cluster.submit_run(get_hall_run(), get_hall_run().make_request(TestCluster::kRun, cluster.options));
+  cluster.run_until_committed(TestCluster::kRun, 130);
+  const size_t commit_count = cluster.get_commit_times().size();
+  cluster.find_last_solver().process->blocked_executors.insert(Executor::kSearches);
+  EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+  EXPECT_THAT(cluster.get_log(), HasSubstr(kMissMessage));
+  EXPECT_LT(cluster.get_longest_commit_gap(commit_count), 500ms);
 }
 
 SIMULATION_TEST(CostSliceTest, AForkWithAnotherClosureGetsNoSlicesOfItsParent) {

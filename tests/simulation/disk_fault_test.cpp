@@ -24,10 +24,11 @@ std::vector<SimulatedDisk::File*> find_files(Server& node, std::string_view name
   return files;
 }
 
-/// Flips a bit of each frame of `tick` in the node's state segments, in its prefix or else in its last
-/// payload.
-void damage_frames(Server& node, RunId run, Tick tick, bool is_in_prefix) {
-  for (SimulatedDisk::File* const file : find_files(node, fmt::format("{:016x}/state-", run))) {
+/// Flips a bit of each frame of `tick` in the node's segments of `log_name`, in its prefix or else in its
+/// last payload.
+void damage_frames(Server& node, RunId run, Tick tick, bool is_in_prefix,
+                   std::string_view log_name = "state") {
+  for (SimulatedDisk::File* const file : find_files(node, fmt::format("{:016x}/{}-", run, log_name))) {
     for (size_t offset = 0; offset < file->bytes.size();) {
       const FramePrefix prefix = parse_frame_prefix(ByteSpan(file->bytes).subspan(offset)).value();
       if (prefix.tick == tick) file->bytes[offset + (is_in_prefix ? 0 : prefix.get_frame_size() - 1)] ^= 1;
@@ -153,6 +154,40 @@ SIMULATION_TEST(DiskFaultTest, NoFrameOfAFailedBatchCountsAsACopy) {
     EXPECT_EQ(stores->get_own_store(kRun)->list_spans().empty(), has_sync_errors);
     for (const auto& [path, file] : disk.files) EXPECT_EQ(file.synced_size, file.bytes.size()) << path;
   }
+}
+
+SIMULATION_TEST(DiskFaultTest, RetainedTicksAreRepairedFromANodeWithADamagedAndAnIntactCopy) {
+  TestCluster cluster({2, 2, 1});
+  cluster.has_damaged_disks = true;
+  cluster.options.retained_tick_count = 25;
+  cluster.start_run();
+  cluster.finish_run();
+  Server& source = cluster.get_nodes()[0];
+  cluster.stop_server(source);
+  for (SimulatedDisk::File* const file : find_files(source, "/retained-")) {
+    const Bytes intact_frames = file->bytes;
+    size_t frame_offset = 0;
+    visit_frames(intact_frames, [&](ByteSpan frame) {
+      for (const DirectoryEntry& entry : verify_frame(frame).second) {
+        if (entry.header.is_state() && entry.size > 0) file->bytes[frame_offset + entry.offset] ^= 1;
+      }
+      frame_offset += frame.size();
+    });
+    append_bytes(file->bytes, intact_frames);
+    file->synced_size = file->bytes.size();
+  }
+  cluster.start_server(source);
+  // The target needs only tick 0, so no recent tick keeps a segment of its repair from being removed.
+  Server& target = cluster.get_nodes()[1];
+  cluster.stop_server(target);
+  damage_frames(target, kRun, 0, true, "retained");
+  cluster.start_server(target);
+  wait_for_repair(cluster);
+  // A restarted node thins its segments again.
+  cluster.stop_server(target);
+  cluster.start_server(target);
+  wait_for_repair(cluster);
+  cluster.check_disks(kRun, 2);
 }
 
 SIMULATION_TEST(DiskFaultTest, SegmentsThatCouldNotBeOpenedAreIndexedLater) {

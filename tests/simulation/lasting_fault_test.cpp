@@ -229,6 +229,17 @@ SIMULATION_TEST(LastingFaultTest, ANodeWithAHungExecutorIsQuarantined) {
   }
 }
 
+SIMULATION_TEST(LastingFaultTest, ATableThatNeverFinishesLoadingCausesARecovery) {
+  TestCluster cluster({4, 4, 1});
+  cluster.options.ticks_per_second = 20;
+  cluster.start_run();
+  Server& node = cluster.find_busiest_node();
+  node.process->looping_executors = {Executor::kTables};
+  EXPECT_EQ(cluster.run_until_finished(kRun).counters.recovery_count, 1);
+  EXPECT_LT(cluster.get_longest_commit_gap(), 22s);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kQuarantined);
+}
+
 SIMULATION_TEST(LastingFaultTest, ALocalErrorOfOneNodeDoesNotFailTheRun) {
   TestCluster cluster({4, 4, 1});
   cluster.start_run();

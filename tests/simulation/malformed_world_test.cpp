@@ -132,7 +132,8 @@ TEST(MalformedWorldTest, AWalkThroughACycleOfOverlappingCellsEnds) {
 
 TEST(MalformedWorldTest, AnEntityThatLeavesTwiceFailsTheTick) {
   const std::array<uint32_t, 2> departed_indices = {1, 1};
-  EXPECT_THROW(RegionState().keep_entities(std::vector<Entity>(3), departed_indices), std::logic_error);
+  const auto entities = std::make_shared<std::vector<Entity>>(3);
+  EXPECT_THROW(RegionState().keep_entities({entities, *entities}, departed_indices), std::logic_error);
 }
 
 }  // namespace

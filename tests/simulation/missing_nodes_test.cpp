@@ -1,5 +1,7 @@
 // Unknown runs and drains, while nodes that may know more than the metadata store are silent.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -49,6 +51,39 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownWhileAllNodesThatKnowItAreDown) 
   TestCluster cluster({3, 3, 1});
   elect_leader_of_empty_node(cluster);
   EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+}
+
+SIMULATION_TEST(UnlistedRunsTest, AClusterWithoutAnIdAwaitsTheManifestOfAnUnlistedRun) {
+  TestCluster cluster({3, 3, 1});
+  const auto reference = make_short_run(0);
+  submit_and_wait(cluster, *reference, 5);
+  cluster.forget_run(5);
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  auto& nodes = cluster.get_nodes();
+  std::erase_if(nodes[0].disk.files, [](const auto& file) { return file.first.ends_with("manifest"); });
+  restore_metadata(cluster, {}, {&nodes[1], &nodes[2]});
+  ASSERT_EQ(cluster.get_status().unlisted_run_count, 1U);
+  EXPECT_FALSE(cluster.get_status().is_confirmed);
+  for (const size_t index : {1, 2}) cluster.start_server(nodes[index]);
+  cluster.run_until("the status is confirmed", [&] { return cluster.get_status().is_confirmed; });
+  EXPECT_EQ(cluster.get_status().runs.size(), 1U);
+}
+
+SIMULATION_TEST(KnownIssueTest, NoRunIsUnknownWhileOnlyNodesThatNothingRemembersKnowIt) {
+  TestCluster cluster({2, 2, 2});
+  const auto reference = make_short_run(0);
+  submit_and_wait(cluster, *reference, 5);
+  cluster.run_for(5s);
+  const auto metadata = cluster.get_system().metadata;
+  Server& leader = *cluster.find_leader();
+  cluster.stop_server(cluster.get_coordinators()[leader.id == 0 ? 1 : 0]);
+  auto& nodes = cluster.get_nodes();
+  for (Server& node : nodes) cluster.stop_server(node);
+  for (const char* host : {"added-0", "added-1"}) cluster.add_node(host);
+  submit_and_wait(cluster, *reference, 6);
+  cluster.forget_run(6);
+  restore_metadata(cluster, metadata, {&leader, &nodes[2], &nodes[3]});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(open_run(cluster, 6), UnavailableError), "has no run");
 }
 
 /// Submits run 6 while nodes 0 and 1 are down, and returns the metadata store of before. Run 5 is deleted.

@@ -75,8 +75,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "shard/entity_exchange.cpp",
         [
             (
-                "scratch.movers.push_back(input.entities[index]);",
-                "if (input.entities[index].id % 8 != 3) scratch.movers.push_back(input.entities[index]);",
+                "movers.push_back(input.entities[index]);",
+                "if (input.entities[index].id % 8 != 3) movers.push_back(input.entities[index]);",
             )
         ],
     ),
@@ -84,9 +84,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "shard/entity_exchange.cpp",
         [
             (
-                "scratch.movers.push_back(input.entities[index]);",
-                "scratch.movers.push_back("
-                "scratch.movers.empty() ? input.entities[index] : scratch.movers[0]);",
+                "movers.push_back(input.entities[index]);",
+                "movers.push_back(movers.empty() ? input.entities[index] : movers[0]);",
             )
         ],
     ),
@@ -103,7 +102,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         [("(kInteractionRangeMm + reach.max_displacement_mm);", "kInteractionRangeMm;")],
     ),
     "halo_shrinks_early": (
-        "shard/halo.cpp",
+        "shard/tick_computation.cpp",
         [
             (
                 "step_boxes[halo_step_count - 1];",
@@ -128,9 +127,8 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "partition/peers.cpp",
         [
             (
-                "return get_target_boxes(target, reach, scope).intersects(",
-                "return source.bounds.get_grown(1000).intersects(target.bounds) &&"
-                "get_target_boxes(target, reach, scope).intersects(",
+                "return entry->second.intersects(",
+                "return source.bounds.get_grown(1000).intersects(target.bounds) && entry->second.intersects(",
             )
         ],
     ),
@@ -226,6 +224,14 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
         "protocol/coordinator/archive/repairer.cpp",
         [("lacks_reference = shared_ticks_.needs_references", "lacks_reference = false")],
     ),
+    "audit_forgets_settled_copies": (
+        "protocol/coordinator/archive/record_catalog.cpp",
+        [("if (!is_superseded) copies_.push_back(copy);", "")],
+    ),
+    "audit_trusts_silent_nodes": (
+        "protocol/coordinator/archive/repairer.cpp",
+        [("!= scan.incarnations && first_tick > 0", "!= scan.incarnations && false")],
+    ),
     "fork_confirmed_before_its_references": (
         "protocol/coordinator/term/run_submission.cpp",
         [("queue.get_sweeper().is_spread(request.run)", "true")],
@@ -248,7 +254,12 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "checkpoint_without_a_third_host": (
         "protocol/coordinator/execution/checkpointer.cpp",
-        [("chooser.choose_targets(holders, environment_.generate_random())", "{}")],
+        [
+            (
+                "chooser.choose_targets(holders, environment_.generate_random(), pending_targets_[holders])",
+                "{}",
+            )
+        ],
     ),
     "slow_link_is_tolerated": (
         "protocol/coordinator/execution/slow_node.cpp",
@@ -256,7 +267,7 @@ BUGS: dict[str, tuple[str, list[tuple[str, str]]]] = {
     ),
     "slow_disk_is_tolerated": (
         "protocol/coordinator/execution/slow_node.cpp",
-        [("if (slow_disk) return slow_disk;", "")],
+        [('if (slow_disk) return SlowNode{slow_disk->make_quarantine("writes")};', "")],
     ),
     "slow_cluster_evicts_a_node": (
         "protocol/coordinator/execution/slow_node.cpp",
@@ -314,6 +325,8 @@ TEST_FILTERS = {
     "slow_cluster_evicts_a_node": "SlowNodeTest.*",
     "slow_node_returns_unprobed": "SlowNodeTest.*",
     "copy_without_reference_counts": "ForkReferencesTest.*",
+    "audit_forgets_settled_copies": "WideCheckpointTest.*Settled*",
+    "audit_trusts_silent_nodes": "WideCheckpointTest.*LastAudit*",
     "fork_confirmed_before_its_references": "ForkReferencesTest.*",
     "earlier_release_counts_as_collected": "CollectionTest.*",
 }

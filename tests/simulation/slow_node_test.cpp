@@ -7,6 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kSlowDiskDelay = 1100ms;
+
 /// A cluster whose run keeps eight nodes busy for half a minute.
 class LongRunCluster : public TestCluster {
  public:
@@ -53,7 +55,44 @@ SIMULATION_TEST(SlowNodeTest, ANodeWhosePacketsAreLateAlsoLeavesARunWithAdaptive
 }
 
 SIMULATION_TEST(SlowNodeTest, ANodeWithASlowDiskLeavesUntilItIsFastAgain) {
-  check_slow_node(&SimulatedProcess::disk_delay, 1100ms);
+  check_slow_node(&SimulatedProcess::disk_delay, kSlowDiskDelay);
+}
+
+SIMULATION_TEST(SlowNodeTest, ANodeWithMuchStealTimeOwnsNothingAndReturnsWithoutARecovery) {
+  LongRunCluster cluster;
+  Server& node = cluster.find_busiest_node();
+  for (int period = 0; period < 40; ++period) {
+    node.process->stolen_time += 50ms;
+    cluster.run_for(100ms);
+  }
+  EXPECT_EQ(cluster.get_node_status(node.id).region_count, 0);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kLive);
+  cluster.run_until(
+      "the node owns regions again", [&] { return cluster.get_node_status(node.id).region_count > 0; }, 10s);
+  EXPECT_EQ(cluster.find_run_status(TestCluster::kRun)->counters.recovery_count, 0);
+}
+
+SIMULATION_TEST(SlowNodeTest, ALargeRunOmitsANodeThatIsLateByLessThanARoundWithoutARecovery) {
+  constexpr uint32_t kNodeCount = 36;
+  const std::unique_ptr<ReferenceRun> run = make_square_run(400, 1000, 400);
+  TestCluster cluster({kNodeCount, kNodeCount, 1});
+  cluster.get_system().timing.compute = 40ms;
+  cluster.options.round_ticks = 5;
+  cluster.options.split_threshold = 6;
+  cluster.submit_run(*run, run->make_request(TestCluster::kRun, cluster.options));
+  cluster.run_until_committed(TestCluster::kRun, 60);
+  Server& node = cluster.find_busiest_node();
+  node.process->send_delay = 100ms;
+  cluster.run_until(
+      "the node owns nothing", [&] { return cluster.get_node_status(node.id).region_count == 0; }, 8s);
+  node.process->send_delay = {};
+  cluster.run_until(
+      "the node owns regions again", [&] { return cluster.get_node_status(node.id).region_count > 0; }, 20s);
+  EXPECT_EQ(cluster.find_run_status(TestCluster::kRun)->counters.recovery_count, 0);
+  // A relapse shows that the fault lasts.
+  node.process->send_delay = 100ms;
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.get_node_status(node.id).state, NodeState::kQuarantined);
 }
 
 SIMULATION_TEST(SlowNodeTest, TheSlowOwnerOfASingleRegionLeaves) {
@@ -80,6 +119,13 @@ SIMULATION_TEST(SlowNodeTest, ShortDelaysAndDelaysOfAllNodesEvictNobody) {
   cluster.run_for(5s);
   for (Server& node : cluster.get_nodes()) node.process->disk_delay = 400ms;
   EXPECT_GT(cluster.count_ticks_in(5s), 0);
+  EXPECT_EQ(cluster.find_run_status(TestCluster::kRun)->counters.recovery_count, 0);
+}
+
+SIMULATION_TEST(SlowNodeTest, AWriteDelayThatEvictsOneNodeEvictsNoneIfAllHaveIt) {
+  LongRunCluster cluster;
+  for (Server& node : cluster.get_nodes()) node.process->disk_delay = kSlowDiskDelay;
+  EXPECT_GT(cluster.count_ticks_in(15s), 0);
   EXPECT_EQ(cluster.find_run_status(TestCluster::kRun)->counters.recovery_count, 0);
 }
 

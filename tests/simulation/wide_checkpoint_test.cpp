@@ -2,8 +2,10 @@
 
 #include <numeric>
 
+#include "proto/protocol.pb.h"
 #include "protocol/coordinator/archive/record_audit.h"
 #include "simulation/cluster_fixture.h"
+#include "storage/protobuf.h"
 
 namespace throng {
 namespace {
@@ -60,6 +62,72 @@ SIMULATION_TEST(WideCheckpointTest, OnlyTheLastOneStaysAndNoneAfterTheRun) {
   cluster.finish_run();
   cluster.run_for(20s);
   EXPECT_EQ(cluster.count_stored_bytes("-repair-"), 0);
+}
+
+/// A cluster whose run has passed several wide checkpoints.
+struct SettledCluster : TestCluster {
+  static constexpr Tick kEarlyTick = 10;
+
+  SettledCluster()
+      : TestCluster({.node_count = 12, .host_count = 12, .wide_checkpoint_interval_ticks = kIntervalTicks}) {
+    options.ticks_per_second = 2;
+    submit_run(run, run.make_request(kRun, options));
+    run_until_committed(kRun, kEarlyTick + 1);
+    early_holders = list_holders(kRun);
+  }
+
+  /// Whether one attempt to read kEarlyTick succeeds.
+  bool try_early_read() {
+    std::optional<bool> is_read;
+    start_read(*find_leader(), kRun, kEarlyTick, kEverywhere, [&](bool has_result) { is_read = has_result; });
+    run_until("the read ends", [&] { return is_read.has_value(); });
+    return is_read == true;
+  }
+
+  const std::unique_ptr<ReferenceRun> square = make_square_run(40, 7 * kIntervalTicks, 400);
+  const ReferenceRun run{square->get_world(), square->get_definition()};
+  std::vector<NodeId> early_holders;
+};
+
+SIMULATION_TEST(WideCheckpointTest, AuditsOmitSettledTicksButKeepTheirRepairedCopies) {
+  SettledCluster cluster;
+  cluster.stop_server(cluster.get_nodes()[cluster.early_holders[0]]);
+  cluster.run_until_committed(kRun, 5 * kIntervalTicks + 40);
+  std::vector<Tick> first_ticks;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    const auto envelope = parse_message<wire::Envelope>(message.envelope);
+    if (envelope.has_inventory_request()) first_ticks.push_back(envelope.inventory_request().first_tick());
+  };
+  cluster.run_until_committed(kRun, 6 * kIntervalTicks + 40);
+  cluster.get_system().send_listener = nullptr;
+  EXPECT_THAT(first_ticks,
+              testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(testing::Ge(kIntervalTicks))));
+  // The read precedes the audit that this failure causes.
+  cluster.stop_server(cluster.get_nodes()[cluster.early_holders[1]]);
+  EXPECT_TRUE(cluster.try_early_read());
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(WideCheckpointTest, ALossDuringTheLastAuditIsRepairedBeforeTheRunFinishes) {
+  SettledCluster cluster;
+  // Steal time keeps the two holders out of later maps, so that only settled ticks depend on them.
+  while (cluster.find_run_status(kRun)->committed_tick_count + 2 < cluster.run.get_tick_count()) {
+    for (const NodeId node : cluster.early_holders) cluster.get_nodes()[node].process->stolen_time += 250ms;
+    cluster.run_for(500ms);
+  }
+  bool is_stopped = false;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    if (parse_message<wire::Envelope>(message.envelope).inventory_request().first_tick() == 0 ||
+        std::exchange(is_stopped, true))
+      return;
+    cluster.get_system().events.schedule_event({}, [&] {
+      for (const NodeId node : cluster.early_holders) cluster.stop_server(cluster.get_nodes()[node]);
+    });
+  };
+  cluster.run_until_finished(kRun);
+  cluster.get_system().send_listener = nullptr;
+  ASSERT_TRUE(is_stopped);
+  EXPECT_TRUE(cluster.try_early_read());
 }
 
 }  // namespace

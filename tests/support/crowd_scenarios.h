@@ -103,7 +103,6 @@ class ScenarioSketch {
     return {point.x * cosine_ + point.y * sine_, point.y * cosine_ - point.x * sine_};
   }
 
- private:
   std::vector<std::string> format_rotated(const Ring& points, std::string_view separator) const {
     std::vector<std::string> texts;
     for (const Point& point : points) {
@@ -113,6 +112,7 @@ class ScenarioSketch {
     return texts;
   }
 
+ private:
   std::string format_points(const Ring& points) const {
     return fmt::format("[[{}]]", fmt::join(format_rotated(points, ", "), "], ["));
   }
@@ -187,10 +187,11 @@ inline std::string make_random_building(uint64_t seed) {
   for (int floor = 0; floor < 3; ++floor) {
     sketch.add_level(fmt::format("f{}", floor), floor * storey, draw_floor_plan(values));
   }
-  sketch.add_connector("lower", "stairs", "f1", 12, "f0", values.draw_uniform(15, 19), 2,
-                       values.draw_uniform(3.5, 5));
-  sketch.add_connector("upper", "stairs", "f2", 18, "f1", values.draw_uniform(11, 15), 7,
-                       values.draw_uniform(8.5, 10));
+  // Compilers evaluate the arguments of a call in different orders, so each has at most one draw.
+  const double lower_end = values.draw_uniform(15, 19);
+  sketch.add_connector("lower", "stairs", "f1", 12, "f0", lower_end, 2, values.draw_uniform(3.5, 5));
+  const double upper_end = values.draw_uniform(11, 15);
+  sketch.add_connector("upper", "stairs", "f2", 18, "f1", upper_end, 7, values.draw_uniform(8.5, 10));
   sketch.add_connector("ramp", "ramp", "f1", 10.5, "f0", 19.5, 12, values.draw_uniform(13.5, 14.5));
   sketch.add_connector("belt", "escalator", "f2", 11, "f1", 18, 17, 18.2);
   sketch.add_door("gate", "f0", {{20.5, -2}, {20.5, 22}});

@@ -58,6 +58,12 @@ class ShardCluster {
     });
   }
 
+  /// Plans no further maps.
+  void keep_map() { options_.is_adaptive = false; }
+
+  /// Loads the table of the next step, which advance_tick otherwise does.
+  void load_table() { table_ = feedback_.load_table(get_tick(), pool_); }
+
   void advance_tick() {
     const Tick tick = get_tick();
     if (const RegionMapPointer map =
@@ -69,7 +75,7 @@ class ShardCluster {
       map_ = pending_maps_.front().second;
       pending_maps_.pop_front();
     }
-    table_ = feedback_.load_table(tick, pool_);
+    load_table();
     run_tick([&](NodeId node) { nodes_[node].shard->begin_next_tick(map_, table_); });
     KeyedSums sums;
     for (const Node& node : nodes_) sums += node.output.congestion_sums;
@@ -92,7 +98,8 @@ class ShardCluster {
   static std::vector<PeerMessage> compute_node(Node& node) {
     std::vector<PeerMessage> outgoing;
     while (node.shard->is_active()) {
-      ShardProgress progress = node.shard->wait_for_progress();
+      node.shard->wait_for_progress();
+      ShardProgress progress = node.shard->take_progress();
       outgoing.insert(outgoing.end(), progress.outgoing.begin(), progress.outgoing.end());
       if (!progress.outputs.empty()) node.output = std::move(progress.outputs.front());
     }

@@ -9,6 +9,7 @@
 
 #include "cli/number_options.h"
 #include "runtime/local/local_cluster.h"
+#include "runtime/trace_writer.h"
 
 namespace throng {
 namespace {
@@ -25,6 +26,13 @@ void add_daemon_options(CLI::App& command, DaemonOptions& options) {
   command.add_option("--lock-file", options.lock_path,
                      "Locked while the process runs (default: in --data-dir)");
   command.add_option("--parent-pid", options.parent_pid, "End when this process, the parent, ends");
+}
+
+void add_trace_option(CLI::App& command, DaemonOptions& options) {
+  command
+      .add_option("--trace-dir", options.trace_directory,
+                  "Write a trace of tasks, messages and processor times to a new file in this directory")
+      ->envname("THRONG_TRACE_DIR");
 }
 
 void add_member_options(CLI::App& command, MemberOptions& options) {
@@ -64,6 +72,7 @@ std::optional<Credentials> start_daemon(const DaemonOptions& options, bool watch
       options.lock_path.empty() ? options.data_directory + "/lock" : options.lock_path;
   acquire_lock_file(lock_path, kLockTimeout).release();
   if (watches_lock) watch_lock_file(lock_path, ::getpid());
+  if (!options.trace_directory.empty()) start_trace_writer(options.trace_directory);
   return credentials;
 }
 

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "compiler/households/household_plan.h"
 #include "compiler/index_sets.h"
 #include "scenario/scenario.h"
 #include "world/population.h"
@@ -20,7 +21,7 @@ struct CohortTables {
   }
 };
 
-CohortTables build_cohort_tables(const Scenario& scenario);
+CohortTables build_cohort_tables(const Scenario& scenario, const HouseholdPlan& plan = {});
 
 /// The group or source with the index `cohort`.
 const CohortSpec& get_cohort_spec(const Scenario& scenario, uint32_t cohort);

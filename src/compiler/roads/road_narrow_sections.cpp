@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <optional>
 #include <ranges>
 #include <utility>
 #include <vector>
 
 #include "compiler/disjoint_sets.h"
+#include "spatial/plane_geometry.h"
 #include "world/narrow_sections.h"
 
 namespace throng {
@@ -69,10 +71,57 @@ bool is_boundary(const Mesh& mesh, uint32_t cell, const Edge& edge) {
   return edge.is_wall() || mesh.cells[edge.neighbor_cell].surface != mesh.cells[cell].surface;
 }
 
+/// Finds the boundaries of the used cells. Consecutive queries are close, so it keeps those around the last.
+class BoundaryFinder {
+ public:
+  /// `is_used` is the result of find_used_cells. Both outlive the finder.
+  BoundaryFinder(const Mesh& mesh, const std::vector<bool>& is_used) : mesh_(mesh), is_used_(is_used) {}
+
+  /// Calls `visit(edge)` with each boundary that may meet `box`, of a cell whose box does.
+  void visit_boundaries(const Box3& box, auto&& visit) {
+    if (!near_box_ || near_box_->get_union(box) != *near_box_) collect_boundaries(box);
+    const Box2 footprint = {{box.min.x, box.min.y}, {box.max.x, box.max.y}};
+    for (const Boundary& boundary : boundaries_) {
+      if (count_intersection(boundary.edge_box, footprint) != 0 && boundary.cell_box.intersects(box))
+        visit(*boundary.edge);
+    }
+  }
+
+ private:
+  struct Boundary {
+    Box2 edge_box;
+    Box3 cell_box;
+    const Edge* edge = nullptr;
+  };
+
+  void collect_boundaries(Box3 box) {
+    constexpr int32_t kNearMarginMm = 20'000;
+    constexpr int32_t kRoundingMarginMm = 100;
+    box = {{box.min.x - kNearMarginMm, box.min.y - kNearMarginMm, box.min.z},
+           {box.max.x + kNearMarginMm, box.max.y + kNearMarginMm, box.max.z}};
+    near_box_ = box;
+    boundaries_.clear();
+    mesh_.visit_cell_boxes(box, [&](uint32_t cell, const Box3& cell_box) {
+      if (!is_used_[cell]) return;
+      for (const Edge& edge : mesh_.get_edges(cell)) {
+        if (is_boundary(mesh_, cell, edge))
+          boundaries_.push_back(
+              {make_segment_box(edge.start, edge.end).get_grown(kRoundingMarginMm), cell_box, &edge});
+      }
+    });
+  }
+
+  const Mesh& mesh_;
+  const std::vector<bool>& is_used_;
+  /// `boundaries_` has those of all cells that meet it.
+  std::optional<Box3> near_box_;
+  std::vector<Boundary> boundaries_;
+};
+
 /// Appends the lane offsets of the samples of `axis` whose cross-section has a walkable part with a boundary
 /// at both ends, within `reach_mm` of the axis.
-void append_narrow_offsets(const Mesh& mesh, const std::vector<bool>& is_used, const LaneSegment& axis,
-                           int32_t reach_mm, std::vector<int32_t>& offsets_mm) {
+void append_narrow_offsets(BoundaryFinder& finder, const LaneSegment& axis, int32_t reach_mm,
+                           std::vector<int32_t>& offsets_mm) {
   constexpr float kMinWidthMm = 100;
   const auto reach = static_cast<float>(reach_mm);
   const int32_t sample_count = (axis.length_mm + kSampleSpacingMm - 1) / kSampleSpacingMm;
@@ -80,27 +129,23 @@ void append_narrow_offsets(const Mesh& mesh, const std::vector<bool>& is_used, c
   std::array<float, kSamplesPerQuery> left_walls_mm;
   right_walls_mm.fill(reach);
   left_walls_mm.fill(-reach);
-  mesh.visit_cell_boxes(axis.compute_box(reach_mm), [&](uint32_t cell, const Box3&) {
-    if (!is_used[cell]) return;
-    for (const Edge& edge : mesh.get_edges(cell)) {
-      if (!is_boundary(mesh, cell, edge)) continue;
-      const Point3 start = {edge.start.x, edge.start.y};
-      const Point3 end = {edge.end.x, edge.end.y};
-      const float start_sample = axis.compute_along_mm(start) / kSampleSpacingMm;
-      const float end_sample = axis.compute_along_mm(end) / kSampleSpacingMm;
-      const auto [min_sample, max_sample] = std::minmax(start_sample, end_sample);
-      for (int32_t sample = std::max(static_cast<int32_t>(std::ceil(min_sample)), 0);
-           sample < sample_count && static_cast<float>(sample) < max_sample; ++sample) {
-        const float lateral_mm =
-            std::lerp(axis.compute_lateral_mm(start), axis.compute_lateral_mm(end),
-                      (static_cast<float>(sample) - start_sample) / (end_sample - start_sample));
-        if (std::abs(lateral_mm) > reach) continue;
-        // The cell is on the left of its edge.
-        if (start_sample < end_sample) {
-          right_walls_mm[sample] = std::min(right_walls_mm[sample], lateral_mm);
-        } else {
-          left_walls_mm[sample] = std::max(left_walls_mm[sample], lateral_mm);
-        }
+  finder.visit_boundaries(axis.compute_box(reach_mm), [&](const Edge& edge) {
+    const Point3 start = {edge.start.x, edge.start.y};
+    const Point3 end = {edge.end.x, edge.end.y};
+    const float start_sample = axis.compute_along_mm(start) / kSampleSpacingMm;
+    const float end_sample = axis.compute_along_mm(end) / kSampleSpacingMm;
+    const auto [min_sample, max_sample] = std::minmax(start_sample, end_sample);
+    for (int32_t sample = std::max(static_cast<int32_t>(std::ceil(min_sample)), 0);
+         sample < sample_count && static_cast<float>(sample) < max_sample; ++sample) {
+      const float lateral_mm =
+          std::lerp(axis.compute_lateral_mm(start), axis.compute_lateral_mm(end),
+                    (static_cast<float>(sample) - start_sample) / (end_sample - start_sample));
+      if (std::abs(lateral_mm) > reach) continue;
+      // The cell is on the left of its edge.
+      if (start_sample < end_sample) {
+        right_walls_mm[sample] = std::min(right_walls_mm[sample], lateral_mm);
+      } else {
+        left_walls_mm[sample] = std::max(left_walls_mm[sample], lateral_mm);
       }
     }
   });
@@ -127,7 +172,7 @@ void visit_axes(const RoadNetwork& network, const LaneInterval& interval, auto&&
   }
 }
 
-std::vector<LaneInterval> find_narrow_parts(const World& world, const std::vector<bool>& is_used,
+std::vector<LaneInterval> find_narrow_parts(const World& world, BoundaryFinder& finder,
                                             const RoadNetwork& network, uint32_t lane) {
   constexpr int32_t kQueryLengthMm = kSamplesPerQuery * kSampleSpacingMm;
   const auto radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
@@ -135,8 +180,7 @@ std::vector<LaneInterval> find_narrow_parts(const World& world, const std::vecto
   for (const LaneSegment& segment : get_lane_path(network, lane)) {
     for (int32_t begin_mm = segment.offset_mm; begin_mm < segment.get_end_offset_mm();
          begin_mm += kQueryLengthMm) {
-      append_narrow_offsets(world.get_mesh(), is_used,
-                            clip_segment(segment, begin_mm, begin_mm + kQueryLengthMm),
+      append_narrow_offsets(finder, clip_segment(segment, begin_mm, begin_mm + kQueryLengthMm),
                             kNarrowRadiusMm + radius_mm, offsets_mm);
     }
   }
@@ -217,9 +261,13 @@ std::vector<LaneInterval> list_narrow_parts(const World& world, const RoadNetwor
                                             ThreadPool& pool) {
   if (world.get_header().max_radius_mm == 0 || network.lanes.empty()) return {};
   const std::vector<bool> is_used = find_used_cells(world);
-  std::vector<std::vector<LaneInterval>> lane_parts(network.lanes.size() + network.turns.size());
-  pool.run_loop(lane_parts.size(), [&](size_t lane, size_t) {
-    lane_parts[lane] = find_narrow_parts(world, is_used, network, lane);
+  constexpr size_t kLanesPerTask = 256;
+  const size_t lane_count = network.lanes.size() + network.turns.size();
+  std::vector<std::vector<LaneInterval>> lane_parts(lane_count);
+  pool.run_loop(lane_count / kLanesPerTask + 1, [&](size_t task, size_t) {
+    BoundaryFinder finder(world.get_mesh(), is_used);
+    for (size_t lane = task * kLanesPerTask; lane < std::min((task + 1) * kLanesPerTask, lane_count); ++lane)
+      lane_parts[lane] = find_narrow_parts(world, finder, network, lane);
   });
   std::vector<LaneInterval> parts;
   for (LaneInterval part : lane_parts | std::views::join) {

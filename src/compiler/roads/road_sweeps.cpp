@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 #include <optional>
+#include <ranges>
 
 #include "base/parallel.h"
 #include "world/driving_parameters.h"
@@ -34,15 +35,33 @@ struct SweptRectangle {
   }
 
   bool overlaps(const SweptRectangle& other) const {
+    return std::abs(center.z - other.center.z) < kVehicleHeightMm && overlaps_in_plane(other);
+  }
+
+  bool overlaps_in_plane(const SweptRectangle& other) const {
     const FloatVector offset = compute_offset_to(other);
     const auto is_separating = [&](FloatVector axis) {
       return std::abs(compute_dot(offset, axis)) >= measure_extent_mm(axis) + other.measure_extent_mm(axis);
     };
-    return std::abs(center.z - other.center.z) < kVehicleHeightMm && !is_separating(rotate_left(direction)) &&
-           !is_separating(rotate_left(other.direction)) && !is_separating(direction) &&
-           !is_separating(other.direction);
+    return !is_separating(rotate_left(direction)) && !is_separating(rotate_left(other.direction)) &&
+           !is_separating(direction) && !is_separating(other.direction);
   }
 };
+
+/// A rectangle that contains `bodies` in the plane, with a margin for rounding.
+SweptRectangle enclose_bodies(std::span<const SweptRectangle> bodies) {
+  constexpr float kRoundingMarginMm = 5;
+  SweptRectangle bounds = bodies[bodies.size() / 2];
+  for (const SweptRectangle& body : bodies) {
+    const auto measure_reach_mm = [&](FloatVector axis) {
+      return std::abs(compute_dot(bounds.compute_offset_to(body), axis)) + body.measure_extent_mm(axis) +
+             kRoundingMarginMm;
+    };
+    bounds.half_length_mm = std::max(bounds.half_length_mm, measure_reach_mm(bounds.direction));
+    bounds.half_width_mm = std::max(bounds.half_width_mm, measure_reach_mm(rotate_left(bounds.direction)));
+  }
+  return bounds;
+}
 
 /// The body of a car whose centre is at `center_mm`. `find_pose(offset)` returns the segment that starts
 /// there.
@@ -110,6 +129,9 @@ class TurnSweep {
       box_.add_point({center.x, center.y});
     }
     widen_swinging_bodies();
+    for (size_t first = 0; first < bodies_.size(); first += kGroupSize)
+      groups_.push_back(
+          enclose_bodies(std::span(bodies_).first(get_group_end(groups_.size())).subspan(first)));
     box_ = box_.get_grown(static_cast<int32_t>(kMaxTouchDistanceMm / 2));
   }
 
@@ -121,21 +143,28 @@ class TurnSweep {
   /// same rear offset of `other`.
   std::optional<int32_t> find_clear_offset_mm(const TurnSweep& other,
                                               std::optional<int32_t> order_shift_mm) const {
-    for (size_t index = bodies_.size(); index-- > 0;) {
-      const SweptRectangle& body = bodies_[index];
-      for (size_t other_index = 0; other_index < other.bodies_.size(); ++other_index) {
-        const SweptRectangle& other_body = other.bodies_[other_index];
-        const float excess_mm = compute_length(body.compute_offset_to(other_body)) - kMaxTouchDistanceMm;
-        if (excess_mm > 0) {
-          other_index += static_cast<size_t>(excess_mm / (kPoseSpacingMm * (1 + kMaxLaneStretch)));
-          continue;
+    const auto is_excluded_by_order = [&](size_t index, size_t other_index) {
+      return order_shift_mm && std::abs(get_rear_offset_mm(index) + *order_shift_mm -
+                                        other.get_rear_offset_mm(other_index)) < kVehicleSpacingMm;
+    };
+    for (size_t group = groups_.size(); group-- > 0;) {
+      std::optional<size_t> last_index;
+      for (size_t other_group = 0; other_group < other.groups_.size(); ++other_group) {
+        if (!groups_[group].overlaps_in_plane(other.groups_[other_group])) continue;
+        for (size_t index = get_group_end(group); index-- > last_index.value_or(group * kGroupSize);) {
+          const SweptRectangle& body = bodies_[index];
+          if (!body.overlaps_in_plane(other.groups_[other_group])) continue;
+          const auto is_touching = [&](size_t other_index) {
+            const SweptRectangle& other_body = other.bodies_[other_index];
+            return !is_excluded_by_order(index, other_index) && body.overlaps(other_body) &&
+                   compute_length(body.compute_offset_to(other_body)) <= kMaxTouchDistanceMm;
+          };
+          if (std::ranges::any_of(
+                  std::views::iota(other_group * kGroupSize, other.get_group_end(other_group)), is_touching))
+            last_index = index;
         }
-        const bool is_excluded_by_order =
-            order_shift_mm && std::abs(get_rear_offset_mm(index) + *order_shift_mm -
-                                       other.get_rear_offset_mm(other_index)) < kVehicleSpacingMm;
-        if (!is_excluded_by_order && body.overlaps(other_body))
-          return std::max(get_rear_offset_mm(index + 1), 0);
       }
+      if (last_index) return std::max(get_rear_offset_mm(*last_index + 1), 0);
     }
     return std::nullopt;
   }
@@ -148,6 +177,10 @@ class TurnSweep {
   }
 
  private:
+  static constexpr size_t kGroupSize = 7;
+
+  size_t get_group_end(size_t group) const { return std::min((group + 1) * kGroupSize, bodies_.size()); }
+
   /// In a hairpin, a body swings further between two poses than kSweepMarginMm covers.
   void widen_swinging_bodies() {
     constexpr float kMaxCoveredCosine = 0.95F;
@@ -165,6 +198,8 @@ class TurnSweep {
 
   int32_t length_mm_;
   std::vector<SweptRectangle> bodies_;
+  /// Each encloses kGroupSize consecutive bodies.
+  std::vector<SweptRectangle> groups_;
   Box2 box_;
 };
 

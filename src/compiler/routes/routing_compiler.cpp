@@ -117,8 +117,7 @@ class RouteGraphBuilder {
 
   void write_sections(WorldFileWriter& writer) {
     add_patches();
-    assign_ports();
-    if (anchor_cost_count_ > kMaxExactCostCount) {
+    if (!assign_ports()) {
       is_exact_ = false;
       assign_ports();
     }
@@ -170,7 +169,8 @@ class RouteGraphBuilder {
     }
   }
 
-  void assign_ports() {
+  /// Returns false as soon as an exact graph has too many costs.
+  bool assign_ports() {
     ports_.clear();
     anchors_.clear();
     anchor_cost_count_ = port_cost_count_ = 0;
@@ -194,6 +194,7 @@ class RouteGraphBuilder {
       patch.first_anchor_cost = anchor_cost_count_;
       patch.first_port_cost = port_cost_count_;
       anchor_cost_count_ += size_t{patch.anchor_count} * patch.anchor_count;
+      if (is_exact_ && anchor_cost_count_ > kMaxExactCostCount) return false;
       port_cost_count_ += is_exact_ ? 0 : size_t{patch.port_count} * patch.anchor_count;
     }
     for (Port& port : ports_) {
@@ -201,6 +202,7 @@ class RouteGraphBuilder {
       port.twin += edge_ports[mesh_.edges[port.edge].twin_edge];
       anchors_[port.anchor].twin = ports_[port.twin].anchor;
     }
+    return true;
   }
 
   GateDescription describe_gate(CellEdge side) const {
@@ -212,6 +214,7 @@ class RouteGraphBuilder {
     const Surface& own = mesh_.surfaces[mesh_.cells[side.cell].surface];
     const Surface& other = mesh_.surfaces[mesh_.cells[edge.neighbor_cell].surface];
     anchor.connector_closable = other.closable;
+    anchor.has_steps = &own != &other && other.has_steps() ? 1 : 0;
     anchor.penalty_cost = edge.opposes_door != 0 ? kOpposedDoorCost : 0;
     if (own.kind != Surface::Kind::kLevel) gate.port.cost_factor = compute_cost_factor(own, edge);
     if (partition_.is_carriageway[side.cell] != 0) gate.port.cost_factor = kCarriagewayCostFactor;

@@ -39,6 +39,13 @@ struct SidewalkPiece {
   std::array<FloatVector, 2> outward = {};
 };
 
+/// The end of a SidewalkLine at a junction.
+struct SidewalkCorner {
+  Point2 position;
+  FloatVector outward;
+  int32_t half_width_mm = 0;
+};
+
 struct DraftNode {
   Point2 position;
   FloatVector outward;
@@ -68,7 +75,7 @@ class SidewalkBuilder {
     const auto reach_mm = static_cast<float>(carriageway->half_width_mm + kSidewalkOffsetMm);
     const std::optional<Point2> start = find_crossing_end(shift_point(center, normal * reach_mm), normal);
     const std::optional<Point2> end = find_crossing_end(shift_point(center, normal * -reach_mm), normal * -1);
-    if (start && end) add_crossing({{*start, *end}, kMarkedCrossingCost, {normal, normal * -1}});
+    if (start && end) append_crossing({{*start, *end}, kMarkedCrossingCost, {normal, normal * -1}}, pieces_);
     return true;
   }
 
@@ -115,53 +122,66 @@ class SidewalkBuilder {
     return std::nullopt;
   }
 
-  void add_crossing(const SidewalkPiece& crossing) {
+  void append_crossing(const SidewalkPiece& crossing, std::vector<SidewalkPiece>& pieces) const {
     const auto& [start, end] = crossing.ends;
     if (space_.mesh.find_cell(space_.level, start) != kNoIndex && is_walkable(start, end))
-      pieces_.push_back(crossing);
+      pieces.push_back(crossing);
   }
 
-  /// Adds, at each corner of a junction, the crossings of its own street and of the side street.
-  void add_junction_crossings(const SidewalkLines& traced) {
+  /// Adds what `append(corner, pieces)` appends for each of `corners`, in their order.
+  void add_corner_pieces(std::span<const SidewalkCorner> corners, const auto& append) {
+    const std::vector<SidewalkPiece> pieces = collect_in_parallel<SidewalkPiece>(
+        pool_, corners.size(), [&](size_t index, auto& output) { append(corners[index], output); });
+    pieces_.insert(pieces_.end(), pieces.begin(), pieces.end());
+  }
+
+  std::vector<SidewalkCorner> list_corners(const SidewalkLines& traced) const {
     const BoxIndex junctions(make_point_boxes(traced.junctions), pool_);
-    std::vector<Point2> corners;
-    std::vector<FloatVector> outwards;
-    for (const auto& [ends, outward, half_width_mm] : traced.lines) {
+    return collect_in_parallel<SidewalkCorner>(pool_, traced.lines.size(), [&](size_t index, auto& output) {
+      const auto& [ends, outward, half_width_mm] = traced.lines[index];
       for (const auto& [position, is_at_carriageway] : ends) {
         if (!is_at_carriageway) continue;
         bool is_corner = false;
         junctions.visit_boxes(Box2{position, position}.get_grown(kJunctionRangeMm + 4 * half_width_mm),
                               [&](uint32_t) { is_corner = true; });
-        if (!is_corner) continue;
-        corners.push_back(position);
-        outwards.push_back(outward);
-        const FloatVector across = outward * -1;
-        const auto width_mm = static_cast<float>(2 * (half_width_mm + kSidewalkOffsetMm));
-        if (const auto end = find_crossing_end(shift_point(position, across * width_mm), across))
-          add_crossing({{position, *end}, kJunctionCrossingCost, {outward, across}});
+        if (is_corner) output.push_back({position, outward, half_width_mm});
       }
-    }
-    add_side_street_crossings(corners, outwards);
+    });
   }
 
-  /// Joins each of `corners` to the nearest one at which its sidewalk goes on. `outwards` has their
-  /// SidewalkLine::outward.
-  void add_side_street_crossings(std::span<const Point2> corners, std::span<const FloatVector> outwards) {
+  /// Adds, at each corner of a junction, the crossings of its own street and of the side street.
+  void add_junction_crossings(const SidewalkLines& traced) {
+    const std::vector<SidewalkCorner> corners = list_corners(traced);
+    add_corner_pieces(corners, [&](const SidewalkCorner& corner, auto& pieces) {
+      const FloatVector across = corner.outward * -1;
+      const auto width_mm = static_cast<float>(2 * (corner.half_width_mm + kSidewalkOffsetMm));
+      if (const auto end = find_crossing_end(shift_point(corner.position, across * width_mm), across))
+        append_crossing({{corner.position, *end}, kJunctionCrossingCost, {corner.outward, across}}, pieces);
+    });
+    add_side_street_crossings(corners);
+  }
+
+  /// Joins each of `corners` to the nearest one at which its sidewalk goes on.
+  void add_side_street_crossings(std::span<const SidewalkCorner> corners) {
     constexpr float kMinAlignmentCosine = 0.7F;
     constexpr float kMaxSkewSine = 0.5F;
-    const BoxIndex index(make_point_boxes(corners), pool_);
-    for (size_t corner = 0; corner < corners.size(); ++corner) {
-      const Point2& start = corners[corner];
+    std::vector<Point2> positions(corners.size());
+    std::ranges::transform(corners, positions.begin(), &SidewalkCorner::position);
+    const BoxIndex index(make_point_boxes(positions), pool_);
+    add_corner_pieces(corners, [&](const SidewalkCorner& corner, auto& pieces) {
+      const Point2& start = corner.position;
       std::pair<float, uint32_t> nearest = {kMaxSideStreetMm, kNoIndex};
       index.visit_boxes(Box2{start, start}.get_grown(kMaxSideStreetMm), [&](uint32_t other) {
-        const PlaneRay ray = make_plane_ray(start, corners[other]);
-        if (other != corner && compute_dot(outwards[corner], outwards[other]) > kMinAlignmentCosine &&
-            std::abs(compute_dot(ray.direction, outwards[corner])) < kMaxSkewSine &&
+        const PlaneRay ray = make_plane_ray(start, positions[other]);
+        if (&corners[other] != &corner &&
+            compute_dot(corner.outward, corners[other].outward) > kMinAlignmentCosine &&
+            std::abs(compute_dot(ray.direction, corner.outward)) < kMaxSkewSine &&
             space_.carriageways.intersects(space_.level, ray))
           nearest = std::min(nearest, {ray.length_mm, other});
       });
-      if (nearest.second != kNoIndex) add_crossing({{start, corners[nearest.second]}, kJunctionCrossingCost});
-    }
+      if (nearest.second != kNoIndex)
+        append_crossing({{start, positions[nearest.second]}, kJunctionCrossingCost}, pieces);
+    });
   }
 
   void link_nodes(uint32_t first, uint32_t second, uint32_t crossing_cost) {

@@ -88,7 +88,9 @@ class CellMerger {
       if (!is_narrow_passage) output.push_back(uint64_t{~length} << 32 | edge);
     });
     sort_in_parallel(pool, keys);
-    for (const uint64_t key : keys) try_remove_edge(static_cast<uint32_t>(key));
+    constexpr size_t kBatchSize = 64;
+    for (size_t first = 0; first < keys.size(); first += kBatchSize)
+      try_remove_edges(std::span(keys).subspan(first, std::min(kBatchSize, keys.size() - first)));
   }
 
   SurfaceCells list_cells(ThreadPool& pool) {
@@ -137,6 +139,32 @@ class CellMerger {
 
   double measure_edge(uint32_t edge) const {
     return compute_distance(triangulation_.get_start(edge), triangulation_.get_end(edge));
+  }
+
+  /// Calls try_remove_edge for each of the few `keys`. They are far apart, so it first prefetches what that
+  /// reads; each loop needs only what the earlier ones have requested.
+  void try_remove_edges(std::span<const uint64_t> keys) {
+    std::vector<uint32_t> sides(keys.begin(), keys.end());
+    for (const uint64_t key : keys) sides.push_back(triangulation_.get_twin(static_cast<uint32_t>(key)));
+    for (const uint32_t edge : sides) {
+      triangulation_.prefetch_edge(edge);
+      __builtin_prefetch(&links_[edge]);
+      __builtin_prefetch(&sets_.get_parent(edge / 3));
+    }
+    for (const uint32_t edge : sides) {
+      for (const uint32_t neighbor : {links_[edge].previous, links_[edge].next}) {
+        triangulation_.prefetch_edge(neighbor);
+        __builtin_prefetch(&links_[neighbor]);
+      }
+      __builtin_prefetch(&polygons_[sets_.get_parent(edge / 3)]);
+      __builtin_prefetch(&sets_.get_parent(sets_.get_parent(edge / 3)));
+    }
+    for (const uint32_t edge : sides) {
+      __builtin_prefetch(&triangulation_.get_start(edge));
+      __builtin_prefetch(&triangulation_.get_start(links_[edge].previous));
+      __builtin_prefetch(&triangulation_.get_end(links_[edge].next));
+    }
+    for (const uint64_t key : keys) try_remove_edge(static_cast<uint32_t>(key));
   }
 
   /// Whether the corner at the start of `edge` stays convex without the edge.

@@ -54,8 +54,9 @@ bool is_nearest_counter(const TokenCounters& tables, const TokenCounter& counter
   });
 }
 
-bool has_line_of_sight(const Terrain& terrain, const Entity& pedestrian, const Point2& target) {
-  bool is_free = terrain.walk_mesh(pedestrian, target).cell != kNoIndex;
+bool has_line_of_sight(const Terrain& terrain, const Entity& pedestrian, const Point2& target,
+                       uint32_t target_cell) {
+  bool is_free = target_cell == pedestrian.location || terrain.walk_mesh(pedestrian, target).cell != kNoIndex;
   terrain.visit_closed_doors(terrain.get_mesh().cells[pedestrian.location].surface,
                              get_plane_position(pedestrian), target,
                              [&](const DoorSegment&) { is_free = false; });

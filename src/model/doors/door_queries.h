@@ -21,7 +21,9 @@ inline bool is_acting_on(const StepCall& call, const DoorSegment& segment, const
 Point2 find_crossing_point(const DoorSegment& segment, const Point2& position, double inset_mm);
 
 /// Whether the line from `pedestrian` to `target` crosses no wall and no closed door.
-bool has_line_of_sight(const Terrain& terrain, const Entity& pedestrian, const Point2& target);
+/// `target_cell`, if known, contains `target`.
+bool has_line_of_sight(const Terrain& terrain, const Entity& pedestrian, const Point2& target,
+                       uint32_t target_cell = kNoIndex);
 
 /// Whether `pedestrian` moves at no more than half of its preferred speed.
 inline bool is_slowed(const Entity& pedestrian) {

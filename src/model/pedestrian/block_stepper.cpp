@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "model/exits/exit_capacity.h"
+#include "model/hazards/pedestrian_blocking.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/passing.h"
 #include "model/pedestrian/pedestrian.h"
@@ -26,6 +27,10 @@ BlockStepper::BlockStepper(const PedestrianCall& call)
 
 void BlockStepper::step_ordinary_block(bool is_near_roads) {
   Block& block = block_;
+  // These lanes have most of the cells that classify_cells reads.
+  const std::array cells = {block.cells[0], block.cells[block.agent_count / 2],
+                            block.cells[block.agent_count - 1]};
+  for (const int32_t cell : cells) __builtin_prefetch(&mesh_.cells[cell]);
   context_.surroundings.load_barriers(*context_.terrain, block, call_.pedestrians.obstacle_range_mm,
                                       call_.pedestrians.near_range_mm + kRangeMarginMm);
   if (!context_.surroundings.get_doors().empty()) doors_.apply_limits(block);
@@ -33,6 +38,11 @@ void BlockStepper::step_ordinary_block(bool is_near_roads) {
   find_traffic_lanes();
   steer_for_vehicles(vehicles_.has_lanes() && traffic_.has_retreat(block.box));
   if (block.passing_lanes != 0) steer_passing_pedestrians(context_, block);
+  for (const int32_t cell : cells) {
+    const std::span<const Edge> edges = mesh_.get_edges(cell);
+    for (const Edge* edge : {&edges.front(), &edges[edges.size() / 2], &edges.back()})
+      __builtin_prefetch(edge);
+  }
   kernel_.propose_steps(context_, block);
   select_steps();
   kernel_.classify_cells(*context_.terrain, block);
@@ -82,7 +92,7 @@ void BlockStepper::apply_clearances() {
     while (!clearances_.empty() && clearances_.front().slot < block_.slots[simd_lane])
       clearances_ = clearances_.subspan(1);
     if (clearances_.empty() || clearances_.front().slot != block_.slots[simd_lane] ||
-        !is_evictable(agent, call_.tick))
+        !(clearances_.front().moves_walker || is_evictable(agent, call_.tick)))
       continue;
     if (block_.rank[simd_lane] <= kFlagRanks) {
       // The lowest rank lets it squeeze between the others who stand.
@@ -153,13 +163,17 @@ void BlockStepper::select_steps() {
   if (context_.is_stall_due) update_passing_flags(context_, block_);
   if ((backing_simd_lanes_ & block_.walking_lanes) != 0) propose_retreat_steps();
   slide_along_vehicles();
+  const HazardBlocking& hazards = call_.rules.hazard_blocking;
+  const LaneSet hazard_lanes =
+      hazards.has_started(call_.tick) ? slide_along_hazards(hazards, call_.tick, block_) : 0;
   kernel_.select_steps(context_, block_);
+  if (hazard_lanes != 0) stop_before_hazards(hazards, call_.tick, hazard_lanes, block_);
 }
 
 LaneSet BlockStepper::find_road_lanes() const {
   // Up to this many pedestrians, a query of the footprint for each costs less than one for the block.
   constexpr size_t kMaxSmallBlockCount = 3;
-  const RoadFootprint& footprint = vehicles_.get_footprint();
+  const RoadFootprint& footprint = vehicles_.get_footprint(call_.tick);
   LaneSet lanes = 0;
   if (block_.agent_count <= kMaxSmallBlockCount) {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
@@ -255,7 +269,7 @@ bool BlockStepper::try_move(size_t simd_lane, const Point3& position, uint32_t c
   const bool is_classified =
       is_level && is_flat && agent.vx == block_.step_x[simd_lane] && agent.vy == block_.step_y[simd_lane];
   const bool is_wide = is_classified ? has_lane(block_.road_lanes, simd_lane)
-                                     : vehicles_.has_lanes() && vehicles_.is_on_lanes(position);
+                                     : vehicles_.has_lanes() && vehicles_.is_on_lanes(position, call_.tick);
   const bool may_meet_traffic = agent.is_wide() ? !is_flat || has_lane(traffic_lanes_, simd_lane) : is_wide;
   if (may_meet_traffic && !traffic_.is_step_allowed(agent.position, position)) return false;
   agent.position = position;

@@ -48,40 +48,74 @@ SegmentTable<CellRecord::kSideFieldCount> list_cell_sides(const Mesh& mesh, uint
   return sides;
 }
 
-/// Writes `table` field by field, and returns the end.
+/// The segments without effect.
+constexpr float kDistantMm = 1e9F;
+constexpr std::array<float, CellRecord::kBarrierFieldCount> kNoBarrier = {kDistantMm, kDistantMm, 1, 0};
+constexpr std::array<float, CellRecord::kSideFieldCount> kNoSide = {0, 0, -1};
+constexpr std::array<float, CellRecord::kCapsuleFieldCount> kNoCapsule = {kDistantMm, kDistantMm, 1, 0, 0, 0};
+
 template <size_t kFieldCount>
-float* store_segment_table(const SegmentTable<kFieldCount>& table, float* output) {
-  for (size_t field = 0; field < kFieldCount; ++field) {
-    for (const auto& segment : table) *output++ = segment[field];
+std::vector<CellRecord::Group<kFieldCount>> group_segments(const SegmentTable<kFieldCount>& table,
+                                                           const std::array<float, kFieldCount>& filler) {
+  constexpr size_t kSize = CellRecord::kGroupSize;
+  std::vector<CellRecord::Group<kFieldCount>> groups((std::max<size_t>(table.size(), 1) + kSize - 1) / kSize);
+  for (size_t index = 0; index < groups.size() * kSize; ++index) {
+    for (size_t field = 0; field < kFieldCount; ++field)
+      groups[index / kSize][field][index % kSize] = (index < table.size() ? table[index] : filler)[field];
   }
-  return output;
+  return groups;
 }
 
-std::unique_ptr<std::byte[]> allocate_cell_record(const CellRecord& header) {
-  const size_t float_count = size_t{CellRecord::kBarrierFieldCount} * header.barrier_count +
-                             size_t{CellRecord::kSideFieldCount} * header.side_count +
-                             size_t{CellRecord::kCapsuleFieldCount} * header.capsule_count;
-  auto bytes = std::make_unique<std::byte[]>(sizeof(header) +
-                                             (float_count + CellRecord::kPaddingCount) * sizeof(float));
-  new (bytes.get()) CellRecord(header);
-  return bytes;
+/// `header` lacks the pointers and the counts of the groups.
+std::unique_ptr<CacheLine[]> allocate_cell_record(
+    CellRecord header, const SegmentTable<CellRecord::kBarrierFieldCount>& barriers = {},
+    const SegmentTable<CellRecord::kSideFieldCount>& sides = {},
+    const SegmentTable<CellRecord::kCapsuleFieldCount>& capsules = {}) {
+  const auto barrier_groups = group_segments(barriers, kNoBarrier);
+  const auto side_groups = group_segments(sides, kNoSide);
+  const auto capsule_groups = group_segments(capsules, kNoCapsule);
+  const size_t size = sizeof(header) + std::span(barrier_groups).size_bytes() +
+                      std::span(side_groups).size_bytes() +
+                      (capsules.empty() ? 0 : std::span(capsule_groups).size_bytes());
+  auto lines = std::make_unique<CacheLine[]>((size + sizeof(CacheLine) - 1) / sizeof(CacheLine));
+  std::byte* end = reinterpret_cast<std::byte*>(lines.get()) + sizeof(header);
+  const auto append_groups = [&]<typename Group>(const std::vector<Group>& groups) {
+    auto* const first = reinterpret_cast<Group*>(end);
+    end = reinterpret_cast<std::byte*>(std::uninitialized_copy(groups.begin(), groups.end(), first));
+    return first;
+  };
+  append_groups(barrier_groups);
+  header.sides = append_groups(side_groups);
+  // The cells without capsules share a group, which stays in the cache.
+  static const CellRecord::CapsuleGroup kNoCapsules = group_segments({}, kNoCapsule).front();
+  header.capsules = capsules.empty() ? &kNoCapsules : append_groups(capsule_groups);
+  header.barrier_group_count = static_cast<uint8_t>(barrier_groups.size());
+  header.side_group_count = static_cast<uint8_t>(side_groups.size());
+  header.capsule_group_count = static_cast<uint8_t>(capsule_groups.size());
+  new (lines.get()) CellRecord(header);
+  return lines;
+}
+
+std::unique_ptr<CacheLine[]> allocate_excluded_record() {
+  return allocate_cell_record({.is_excluded = true});
 }
 
 }  // namespace
 
-CellSegments::CellSegments(const World& world, int32_t max_step_mm)
+CellSegments::CellSegments(const World& world, RoadFootprint::Scope scope, int32_t max_step_mm)
     : world_(world),
       barriers_(world.get_file()),
-      footprint_(world.get_file()),
+      footprint_(world.get_file(), scope),
       has_lanes_(!view_road_network(world.get_file()).flows.empty()),
       max_step_mm_(max_step_mm),
+      excluded_record_(allocate_excluded_record()),
       records_(world.get_mesh().cells.size()) {}
 
-std::unique_ptr<std::byte[]> CellSegments::build_record(uint32_t cell) const {
+std::unique_ptr<CacheLine[]> CellSegments::build_record(uint32_t cell) const {
   const Mesh& mesh = world_.get_mesh();
   const Box2 box = mesh.cell_tree.get_item_box(cell);
   if (std::max(box.max.x - box.min.x, box.max.y - box.min.y) > kMaxCellExtentMm)
-    return allocate_cell_record({});
+    return allocate_excluded_record();
 
   SegmentTable<CellRecord::kBarrierFieldCount> barriers;
   SegmentTable<CellRecord::kBarrierFieldCount> openings;
@@ -105,7 +139,7 @@ std::unique_ptr<std::byte[]> CellSegments::build_record(uint32_t cell) const {
   if (has_lanes_) footprint_.list_capsules(cell_box.get_grown(max_step_mm_), capsule_indices);
   for (const uint32_t index : capsule_indices) {
     const auto& [axis, radius_mm] = footprint_.get_capsule(index);
-    if (axis.length_mm > kMaxCapsuleLengthMm) return allocate_cell_record({});
+    if (axis.length_mm > kMaxCapsuleLengthMm) return allocate_excluded_record();
     const Point2 start = {axis.start.x, axis.start.y};
     const Point3 end = axis.compute_point(axis.get_end_offset_mm());
     // Covers the rounding of `end`.
@@ -119,16 +153,11 @@ std::unique_ptr<std::byte[]> CellSegments::build_record(uint32_t cell) const {
   }
 
   if (std::max({barriers.size(), sides.size(), capsules.size()}) > CellRecord::kMaxSegmentCount)
-    return allocate_cell_record({});
-  auto bytes = allocate_cell_record({.origin = box.min,
-                                     .wall_count = static_cast<uint8_t>(wall_count),
-                                     .barrier_count = static_cast<uint8_t>(barriers.size()),
-                                     .side_count = static_cast<uint8_t>(sides.size()),
-                                     .capsule_count = static_cast<uint8_t>(capsules.size()),
-                                     .is_in_exit = mesh.is_in_exit(cell, world_.get_closables().exit_count)});
-  auto* const fields = reinterpret_cast<float*>(bytes.get() + sizeof(CellRecord));
-  store_segment_table(capsules, store_segment_table(sides, store_segment_table(barriers, fields)));
-  return bytes;
+    return allocate_excluded_record();
+  return allocate_cell_record({.origin = box.min,
+                               .wall_count = static_cast<uint8_t>(wall_count),
+                               .is_in_exit = mesh.is_in_exit(cell, world_.get_closables().exit_count)},
+                              barriers, sides, capsules);
 }
 
 }  // namespace throng

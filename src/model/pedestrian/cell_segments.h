@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -11,13 +12,13 @@
 
 namespace throng {
 
-/// The segments that can affect the step of a pedestrian in one cell of a level. Three tables of floats
-/// follow this header, each stored field by field. Their positions are relative to `origin`, and exact.
-struct CellRecord {
-  /// Bounds each count, so that a set of segments fits in a word.
-  static constexpr size_t kMaxSegmentCount = 64;
-  /// A field may be read this far past its last element.
-  static constexpr size_t kPaddingCount = 16;
+/// The segments that can affect the step of a pedestrian in one cell of a level, in three tables. A table is
+/// at least one group of segments, which is completed by segments without effect. Positions are relative to
+/// `origin`, and exact.
+struct alignas(32) CellRecord {
+  static constexpr size_t kGroupSize = 8;
+  /// Bounds the segments of a table, so that a set of them fits in a word.
+  static constexpr size_t kMaxSegmentCount = 7 * kGroupSize;
 
   /// The barriers within sight of the cell: first the walls in the order of the barrier index, then the doors
   /// and the portals to other surfaces.
@@ -35,23 +36,34 @@ struct CellRecord {
     kCapsuleFieldCount
   };
 
-  const float* get_field(BarrierField field) const {
-    return reinterpret_cast<const float*>(this + 1) + size_t{field} * barrier_count;
-  }
-  const float* get_field(SideField field) const {
-    return get_field(kBarrierFieldCount) + size_t{field} * side_count;
-  }
-  const float* get_field(CapsuleField field) const {
-    return get_field(kSideFieldCount) + size_t{field} * capsule_count;
+  /// By field, and then by segment.
+  template <size_t kFieldCount>
+  struct alignas(32) Group : std::array<std::array<float, kGroupSize>, kFieldCount> {};
+  using BarrierGroup = Group<kBarrierFieldCount>;
+  using SideGroup = Group<kSideFieldCount>;
+  using CapsuleGroup = Group<kCapsuleFieldCount>;
+
+  /// They follow this header.
+  const BarrierGroup* get_barriers() const { return reinterpret_cast<const BarrierGroup*>(this + 1); }
+
+  float get_barrier_field(size_t barrier, BarrierField field) const {
+    return get_barriers()[barrier / kGroupSize][field][barrier % kGroupSize];
   }
 
   Point2 origin;
+  const SideGroup* sides = nullptr;
+  const CapsuleGroup* capsules = nullptr;
   uint8_t wall_count = 0;
-  uint8_t barrier_count = 0;
-  /// Zero if the cell is too large or has too many segments. It has no tables then.
-  uint8_t side_count = 0;
-  uint8_t capsule_count = 0;
+  uint8_t barrier_group_count = 0;
+  uint8_t side_group_count = 0;
+  uint8_t capsule_group_count = 0;
   bool is_in_exit = false;
+  /// Whether the cell is too large or has too many segments. Its tables are empty then.
+  bool is_excluded = false;
+};
+
+struct alignas(64) CacheLine {
+  std::byte bytes[64];
 };
 
 /// The CellRecord of each cell, built on first use, so that a node holds only those of its own area.
@@ -62,7 +74,15 @@ class CellSegments {
   static constexpr float kSightRangeMm = 3003;
 
   /// `max_step_mm` bounds the length of every step.
-  CellSegments(const World& world, int32_t max_step_mm);
+  CellSegments(const World& world, RoadFootprint::Scope scope, int32_t max_step_mm);
+
+  /// A record with CellRecord::is_excluded.
+  const CellRecord& get_excluded_record() const {
+    return *reinterpret_cast<const CellRecord*>(excluded_record_.get());
+  }
+
+  /// Prefetches what ensure_record reads, but not the record.
+  void prefetch_pointer(uint32_t cell) const { __builtin_prefetch(&records_[cell]); }
 
   const CellRecord& ensure_record(uint32_t cell) const {
     return *reinterpret_cast<const CellRecord*>(
@@ -70,14 +90,15 @@ class CellSegments {
   }
 
  private:
-  std::unique_ptr<std::byte[]> build_record(uint32_t cell) const;
+  std::unique_ptr<CacheLine[]> build_record(uint32_t cell) const;
 
   const World& world_;
   BarrierIndex barriers_;
   RoadFootprint footprint_;
   bool has_lanes_;
   int32_t max_step_mm_;
-  std::vector<LazyPointer<std::byte[]>> records_;
+  std::unique_ptr<CacheLine[]> excluded_record_;
+  std::vector<LazyPointer<CacheLine[]>> records_;
 };
 
 }  // namespace throng

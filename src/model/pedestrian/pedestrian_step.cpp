@@ -14,8 +14,6 @@ constexpr int32_t kMaxQueryWidthMm = 3000000;
 constexpr int32_t kMaxQueryGapMm = 25000;
 /// Several rows share a query if they hold a pedestrian for each such length along x.
 constexpr int32_t kSharedQuerySpacingMm = 100000;
-/// They are a thin crowd without a pedestrian for each such length.
-constexpr int32_t kThinSpacingMm = 250;
 
 /// Forms the blocks of the owned pedestrians, and steps them.
 class BlockBuilder {
@@ -46,6 +44,7 @@ class BlockBuilder {
   void step_ordinary_blocks(std::span<const uint32_t> slots) {
     constexpr int32_t kBandHeightMm = 8 * NeighborGrid::kRowHeightMm;
     const std::span<const Row> rows = context_.grid.get_rows();
+    end_slot_ = slots.data() + slots.size();
     for (auto first = rows.begin(); !slots.empty();) {
       first = std::ranges::upper_bound(first, rows.end(), slots.front(), {}, &Row::end);
       const auto end = std::find_if(first, rows.end(), [&](const Row& row) {
@@ -58,9 +57,11 @@ class BlockBuilder {
  private:
   using Row = NeighborGrid::Row;
 
-  /// Removes from `slots` those up to the end of `row`, and returns them.
+  /// Removes from `slots` those up to the end of `row`, which include the first, and returns them.
   static std::span<const uint32_t> take_slots(std::span<const uint32_t>& slots, const Row& row) {
-    const std::span<const uint32_t> taken(slots.begin(), std::ranges::lower_bound(slots, row.end));
+    const std::span<const uint32_t> first_slots =
+        slots.first(std::min<size_t>(slots.size(), row.end - slots.front()));
+    const std::span<const uint32_t> taken(slots.begin(), std::ranges::lower_bound(first_slots, row.end));
     slots = slots.subspan(taken.size());
     return taken;
   }
@@ -76,7 +77,6 @@ class BlockBuilder {
     const auto spacing_mm = static_cast<int32_t>(width_mm / slots.size());
     const bool is_query_shared = width_mm <= kMaxQueryWidthMm && spacing_mm <= kSharedQuerySpacingMm;
     if (is_query_shared) context_.surroundings.query_barriers(*context_.terrain, surface_index, band_box);
-    if (spacing_mm > kThinSpacingMm) prefetch_world_data(slots);
     const Surface& surface = mesh_.surfaces[surface_index];
     block_.gait = compute_gait(surface);
     block_.surface = surface_index;
@@ -84,26 +84,6 @@ class BlockBuilder {
     block_.rules = compute_surface_rules(surface);
     for (const Row& row : band) {
       if (!slots.empty() && slots.front() < row.end) step_row(row, take_slots(slots, row), is_query_shared);
-    }
-  }
-
-  /// In a thin crowd each pedestrian reads other parts of the world. This overlaps their cache misses,
-  /// in one loop for each level of indirection.
-  void prefetch_world_data(std::span<const uint32_t> slots) const {
-    const auto get_agent = [&](uint32_t slot) -> const Entity& {
-      return call_.output.next[context_.grid.get_sources()[slot]];
-    };
-    for (const uint32_t slot : slots) {
-      __builtin_prefetch(&get_agent(slot).position, 1);
-      __builtin_prefetch(&get_agent(slot).flags, 1);
-    }
-    for (const uint32_t slot : slots) __builtin_prefetch(&mesh_.cells[get_agent(slot).location]);
-    for (const uint32_t slot : slots) {
-      const std::span<const Edge> edges = mesh_.get_edges(get_agent(slot).location);
-      __builtin_prefetch(&edges.front());
-      __builtin_prefetch(&edges[edges.size() / 2]);
-      __builtin_prefetch(&edges.back());
-      vehicles_.get_footprint().prefetch_capsules(get_agent(slot).position);
     }
   }
 
@@ -124,8 +104,9 @@ class BlockBuilder {
       if (!is_query_shared) context_.surroundings.query_barriers(*context_.terrain, row.surface, run_box);
       context_.surroundings.select_barriers(run_box);
       const bool is_near_roads =
-          vehicles_.has_lanes() && (run.size() <= kMaxLaneCount ||
-                                    vehicles_.get_footprint().intersects(stepper_.get_step_box(run_box)));
+          vehicles_.has_lanes() &&
+          (run.size() <= kMaxLaneCount ||
+           vehicles_.get_footprint(call_.tick).intersects(stepper_.get_step_box(run_box)));
       while (!run.empty()) {
         run = load_block(run);
         stepper_.step_ordinary_block(is_near_roads);
@@ -152,7 +133,7 @@ class BlockBuilder {
     block_.agent_count = count;
     block_.box.min.x = grid.get_column_min(grid.get_x()[slots.front()]);
     block_.box.max.x = grid.get_column_max(grid.get_x()[slots[count - 1]]);
-    transfer_.load_agents(context_, call_.output.next.data(), slots, block_);
+    transfer_.load_agents(context_, call_.output.next.data(), {slots.data(), end_slot_}, block_);
     // No block has read the next row yet.
     const size_t unread_slot = context_.row_windows[context_.adjacent_rows.size() - 1].end;
     for (const int32_t* field :
@@ -169,6 +150,8 @@ class BlockBuilder {
   Block& block_;
   const BlockTransfer transfer_ = get_block_transfer();
   BlockStepper stepper_;
+  /// The end of the slots of all ordinary blocks.
+  const uint32_t* end_slot_ = nullptr;
 };
 
 }  // namespace

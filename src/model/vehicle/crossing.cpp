@@ -49,6 +49,16 @@ void Crossings::load_vehicles(const CrossingTables& tables, Tick tick, std::span
   deadlock_positions_.clear();
   narrow_claims_.reset_claims(tables.narrow_sections);
   for (const Vehicle& vehicle : vehicles) {
+    constexpr ptrdiff_t kPrefetchDistance = 6;
+    if (&vehicles.back() - &vehicle >= kPrefetchDistance) {
+      const Vehicle& later = *(&vehicle + kPrefetchDistance);
+      visit_path(tables.network, later, [&](const PathLane& part) __attribute__((always_inline)) {
+        const LanePath path = tables.network.get_path(tables.network.lanes[part.lane]);
+        __builtin_prefetch(&path.front());
+        __builtin_prefetch(&path[path.size() / 2]);
+        __builtin_prefetch(&path.back());
+      });
+    }
     // One that waits to appear has no body, and takes no space while its claim pauses.
     const bool is_waiting =
         vehicle.stall > 0 && (vehicle.stall < kClaimStallSeconds || is_claiming_lane(vehicle, tick));
@@ -199,7 +209,12 @@ bool Crossings::evade_claims(const Point3& position, FloatVector& direction) con
     if (candidate.min_distance_mm > claim.evasion_mm || is_birth_suspended(claim, position) ||
         is_claim_suspended(claim, position))
       continue;
-    const Conflict conflict = {find_path_contact(candidate.sweeps, position, tables_->lane_profile), &claim};
+    Conflict conflict = {find_path_contact(candidate.sweeps, position, tables_->lane_profile), &claim};
+    // Whoever is within a step of the body keeps a bus from re-entering, and may be waiting for that bus.
+    if (claim.vehicle->is_bus() && conflict.distance_mm > 0) {
+      const PathContact reach = find_path_contact(candidate.sweeps, position, tables_->reach_profile);
+      if (reach.distance_mm == 0) conflict = {reach, &claim};
+    }
     if (conflict.distance_mm <= claim.evasion_mm && conflict.precedes(nearest)) nearest = conflict;
   }
   if (nearest.claim == nullptr) return false;

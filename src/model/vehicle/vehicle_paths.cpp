@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <numeric>
+#include <utility>
 
 namespace throng {
 
@@ -57,25 +57,24 @@ void VehiclePaths::add_path(const RoadNetwork& network, const Vehicle& vehicle, 
 uint32_t VehiclePaths::get_bucket(int32_t column, int32_t row) const {
   const uint32_t hash =
       (static_cast<uint32_t>(column) * 0x9E3779B1U + static_cast<uint32_t>(row) * 0x85EBCA77U) >> 8;
-  return hash & (bucket_offsets_.size() - 2);
+  return hash & (first_entries_.size() - 1);
 }
 
 void VehiclePaths::index_paths() {
-  const auto visit_buckets = [&](auto&& visit) {
-    for (uint32_t index = 0; index < paths_.size(); ++index) {
-      const Box2& box = paths_[index].box;
-      for (int32_t row = box.min.y >> kBucketBits; row <= box.max.y >> kBucketBits; ++row) {
-        for (int32_t column = box.min.x >> kBucketBits; column <= box.max.x >> kBucketBits; ++column) {
-          visit(bucket_offsets_[get_bucket(column, row)], index);
-        }
+  first_entries_.assign(std::bit_ceil(8 * paths_.size()), kNoIndex);
+  bucket_entries_.clear();
+  for (uint32_t path = 0; path < paths_.size(); ++path) {
+    const Box2 box = paths_[path].box;
+    const auto first_own_entry = static_cast<uint32_t>(bucket_entries_.size());
+    for (int32_t row = box.min.y >> kBucketBits; row <= box.max.y >> kBucketBits; ++row) {
+      for (int32_t column = box.min.x >> kBucketBits; column <= box.max.x >> kBucketBits; ++column) {
+        uint32_t& first_entry = first_entries_[get_bucket(column, row)];
+        // Squares of one path can share a bucket, and which ones do depends on the number of paths.
+        if (first_entry + 1 > first_own_entry) continue;
+        bucket_entries_.push_back({path, std::exchange(first_entry, bucket_entries_.size())});
       }
     }
-  };
-  bucket_offsets_.assign(std::bit_ceil(16 * paths_.size()) + 1, 0);
-  visit_buckets([](uint32_t& count, uint32_t) { ++count; });
-  std::partial_sum(bucket_offsets_.begin(), bucket_offsets_.end(), bucket_offsets_.begin());
-  bucket_paths_.resize(bucket_offsets_.back());
-  visit_buckets([&](uint32_t& end, uint32_t index) { bucket_paths_[--end] = index; });
+  }
 }
 
 VehiclePaths::CachedCell VehiclePaths::load_cell(const Point2& cell) const {
@@ -86,11 +85,10 @@ VehiclePaths::CachedCell VehiclePaths::load_cell(const Point2& cell) const {
   const Box2 box = Box2{{center.x, center.y}, {center.x, center.y}}.get_grown(kHalfCellMm);
   const auto first_candidate = static_cast<uint32_t>(candidates_.size());
   const uint32_t bucket = get_bucket(center.x >> kBucketBits, center.y >> kBucketBits);
-  for (uint32_t entry = bucket_offsets_[bucket]; entry < bucket_offsets_[bucket + 1]; ++entry) {
-    const uint32_t path = bucket_paths_[entry];
-    // Squares of one path can share a bucket, and which ones do depends on the number of paths in the region.
-    const bool is_repeated = entry > bucket_offsets_[bucket] && bucket_paths_[entry - 1] == path;
-    if (is_repeated || !paths_[path].box.intersects(box)) continue;
+  for (uint32_t entry = first_entries_[bucket]; entry != kNoIndex;
+       entry = bucket_entries_[entry].next_entry) {
+    const uint32_t path = bucket_entries_[entry].path;
+    if (!paths_[path].box.intersects(box)) continue;
     Candidate candidate = {.path = path};
     for (const Sweep& sweep : get_sweeps(path)) {
       const LaneSegment& segment = *sweep.segment;

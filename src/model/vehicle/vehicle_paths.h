@@ -125,6 +125,12 @@ class VehiclePaths {
     uint32_t sweep_count = 0;
   };
 
+  /// An element of the list of a bucket.
+  struct BucketEntry {
+    uint32_t path = 0;
+    uint32_t next_entry = kNoIndex;
+  };
+
   struct CachedCell {
     Point2 cell = {kMaxCoordinateMm, kMaxCoordinateMm};
     uint32_t first_candidate = 0;
@@ -136,9 +142,9 @@ class VehiclePaths {
 
   std::vector<Sweep> sweeps_;
   std::vector<Path> paths_;
-  /// A spatial hash table of path indices.
-  std::vector<uint32_t> bucket_offsets_;
-  std::vector<uint32_t> bucket_paths_;
+  /// A spatial hash table of path indices: by bucket, its first element of `bucket_entries_`, or kNoIndex.
+  std::vector<uint32_t> first_entries_;
+  std::vector<BucketEntry> bucket_entries_;
   mutable std::array<CachedCell, size_t{kCacheMask + 1} * (kCacheMask + 1)> cells_;
   mutable std::vector<Candidate> candidates_;
 };

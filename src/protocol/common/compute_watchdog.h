@@ -14,11 +14,14 @@ class ComputeWatchdog {
       : environment_(environment),
         executor_(executor),
         blocked_timeout_(executor == Executor::kCompute ? kComputeTimeout : kBackgroundTimeout),
+        cpu_timeout_(executor == Executor::kTables ? kTableCpuTimeout : Duration::max()),
         scheduler_(environment) {
     scheduler_.defer_call([this] { check_task(); });
   }
 
-  bool is_hung() const { return blocked_time_ >= blocked_timeout_ || task_time_ >= task_timeout_; }
+  bool is_hung() const {
+    return blocked_time_ >= blocked_timeout_ || task_time_ >= task_timeout_ || cpu_time_ >= cpu_timeout_;
+  }
   /// For how long the hung task has run; zero unless is_hung.
   Duration get_hang_time() const { return is_hung() ? task_time_ : Duration(); }
 
@@ -27,6 +30,8 @@ class ComputeWatchdog {
   static constexpr Duration kComputeTimeout = std::chrono::seconds(3);
   /// The other executors wait for the disk or have a low priority, so they get no processor time for longer.
   static constexpr Duration kBackgroundTimeout = std::chrono::seconds(30);
+  /// A table takes milliseconds, and its run stops without it.
+  static constexpr Duration kTableCpuTimeout = std::chrono::seconds(20);
 
   /// Counts checks instead of reading the clock, so that a pause of the whole process does not count.
   void check_task() {
@@ -36,6 +41,9 @@ class ComputeWatchdog {
     const bool is_blocked = is_same_task && previous->cpu_time == task_->cpu_time;
     if (!is_blocked && blocked_time_ >= blocked_timeout_) blocked_timeout_ *= 2;
     if (!is_same_task && task_time_ >= task_timeout_) task_timeout_ *= 2;
+    if (!is_same_task && cpu_time_ >= cpu_timeout_) cpu_timeout_ *= 2;
+    cpu_time_ = is_same_task ? cpu_time_ + std::min(task_->cpu_time - previous->cpu_time, kCheckInterval)
+                             : Duration();
     blocked_time_ = is_blocked ? blocked_time_ + kCheckInterval : Duration();
     task_time_ = is_same_task ? task_time_ + kCheckInterval : Duration();
     scheduler_.start_timer(kCheckInterval, [this] { check_task(); });
@@ -47,7 +55,10 @@ class ComputeWatchdog {
   /// For how long the task has used no processor time, and for how long it has run.
   Duration blocked_time_{};
   Duration task_time_{};
+  /// Its processor time, of which several threads count as one.
+  Duration cpu_time_{};
   Duration blocked_timeout_;
+  Duration cpu_timeout_;
   Duration task_timeout_ = std::chrono::minutes(10);
   Scheduler scheduler_;
 };

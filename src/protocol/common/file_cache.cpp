@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "storage/compression.h"
 #include "world/sections.h"
 
 namespace throng {
@@ -16,10 +17,12 @@ using namespace std::chrono_literals;
 /// A file has several chunks, so that all levels of a tree of hosts transfer at once.
 constexpr uint64_t kChunkCount = 8;
 constexpr uint64_t kMinChunkSize = 1 << 10;
-constexpr uint64_t kMaxChunkSize = 8 << 20;
+constexpr uint64_t kMaxChunkSize = 4 << 20;
 constexpr Duration kChunkTimeout = 20s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kFirstSourceTimeout = 45s;
+/// Compressed chunks are kept for this long after the last request for their file.
+constexpr Duration kServedChunkRetention = 2s;
 
 /// Null unless the file of `hash` in `directory` verifies.
 SharedFile map_verified_file(FileSystem& file_system, const fs::path& directory, const Hash128& hash) {
@@ -48,17 +51,29 @@ uint64_t get_chunk_size(uint64_t file_size) {
   return std::clamp(file_size / kChunkCount + 1, kMinChunkSize, kMaxChunkSize);
 }
 
-/// `bytes` is the start of a file of `file_size`.
-Bytes copy_chunk(ByteSpan bytes, uint64_t file_size, uint64_t offset) {
-  const ByteSpan rest = bytes.subspan(std::min(offset, bytes.size()));
-  const ByteSpan chunk = rest.first(std::min(get_chunk_size(file_size), rest.size()));
-  return {chunk.begin(), chunk.end()};
+Bytes compress_chunk(ByteSpan chunk) {
+  Bytes block;
+  if (!chunk.empty()) append_repetitive_block(chunk, block);
+  return block;
 }
 
-void send_chunk(const Messenger::Responder& responder, uint64_t file_size, Bytes chunk) {
+/// `chunks` are at least as many as a file of `file_size` has. Throws CorruptDataError.
+Bytes decompress_chunks(std::span<const SharedBytes> chunks, uint64_t file_size) {
+  Bytes bytes(file_size);
+  std::span<uint8_t> rest = bytes;
+  for (const SharedBytes& chunk : chunks) {
+    const size_t size = std::min(get_chunk_size(file_size), rest.size());
+    ByteReader reader(*chunk);
+    copy_block(reader, rest.first(size));
+    rest = rest.subspan(size);
+  }
+  return bytes;
+}
+
+void send_chunk(const Messenger::Responder& responder, uint64_t file_size, SharedBytes chunk) {
   wire::Response response;
   response.set_file_size(file_size);
-  responder.send_response(std::move(response), share_bytes(std::move(chunk)));
+  responder.send_response(std::move(response), std::move(chunk));
 }
 
 }  // namespace
@@ -125,6 +140,8 @@ void FileCache::open_cached_file(const Hash128& hash) {
         return SharedFile();
       },
       [this, hash](const FileResult& result) {
+        // The chunks so far are not verified.
+        if (result.value) loads_.at(hash).chunks.clear();
         result.value ? finish_load(hash, result) : request_chunk(hash);
       });
 }
@@ -136,7 +153,7 @@ void FileCache::request_chunk(const Hash128& hash) {
                        {.error = fmt::format("cannot load {}: {}", format_hash(hash), load.last_error)});
   wire::Envelope request;
   request.mutable_chunk_request()->set_hash(format_hash(hash));
-  request.mutable_chunk_request()->set_offset(load.bytes.size());
+  request.mutable_chunk_request()->set_offset(load.chunks.size() * get_chunk_size(load.file_size));
   request.mutable_chunk_request()->set_host(host_);
   const Address source = load.sources.front();
   messenger_.start_call(source, Channel::kBulk, std::move(request), nullptr, kChunkTimeout,
@@ -154,15 +171,16 @@ void FileCache::receive_chunk(const Hash128& hash, const Address& source, const 
     // A source on this host may put the file into the shared directory meanwhile.
     return scheduler_.start_timer(kPollInterval, [this, hash] { open_cached_file(hash); });
   }
-  append_bytes(load.bytes, *reply.payload);
+  load.chunks.push_back(reply.payload);
   load.file_size = reply.response.file_size();
   if (const Time now = scheduler_.get_time(); now < load.first_source_deadline)
     load.first_source_deadline = now + kFirstSourceTimeout;
-  if (load.bytes.size() < load.file_size) return request_chunk(hash);
+  if (load.chunks.size() * get_chunk_size(load.file_size) < load.file_size) return request_chunk(hash);
   scheduler_.run_task(
       Executor::kRead,
-      [&file_system = file_system_, directory = directories_.front(), hash, source,
-       bytes = share_bytes(std::exchange(load.bytes, {}))] {
+      [&file_system = file_system_, directory = directories_.front(), hash, source, chunks = load.chunks,
+       file_size = load.file_size] {
+        const SharedBytes bytes = share_bytes(decompress_chunks(chunks, file_size));
         if (const Hash128 actual = hash_bytes(*bytes); actual != hash)
           throw CorruptDataError("the copy of {} has hash {}", source, format_hash(actual));
         return cache_bytes(file_system, directory, hash, bytes);
@@ -175,7 +193,7 @@ void FileCache::receive_chunk(const Hash128& hash, const Address& source, const 
 void FileCache::drop_source(const Hash128& hash, const Address& source, const std::string& error) {
   Load& load = loads_.at(hash);
   load.last_error = error;
-  load.bytes.clear();
+  load.chunks.clear();
   if (!load.sources.empty() && load.sources.front() == source) {
     load.sources.erase(load.sources.begin());
     load.first_source_deadline = {};
@@ -186,6 +204,11 @@ void FileCache::drop_source(const Hash128& hash, const Address& source, const st
 void FileCache::finish_load(const Hash128& hash, const FileResult& result) {
   open_files_[hash] = result.value;
   const auto load = loads_.extract(hash);
+  if (result.value && load.mapped().has_forwarded_chunks) {
+    const std::shared_ptr<ServedFile> served = ensure_served_file(hash, result.value->bytes.size());
+    for (uint64_t index = 0; const SharedBytes& chunk : load.mapped().chunks)
+      served->chunks.try_emplace(index++ * get_chunk_size(served->file_size), chunk);
+  }
   if (load.mapped().is_evicted) evict_file(hash);
   for (const FileHandler& handler : load.mapped().handlers) handler(result);
 }
@@ -221,36 +244,78 @@ void FileCache::evict_file(const Hash128& hash) {
       [](const TaskResult<bool>&) {});
 }
 
+std::shared_ptr<FileCache::ServedFile> FileCache::ensure_served_file(const Hash128& hash,
+                                                                     uint64_t file_size) {
+  std::erase_if(served_files_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<ServedFile> served = served_files_[hash].lock();
+  if (!served) served_files_[hash] = served = std::make_shared<ServedFile>(ServedFile{file_size});
+  scheduler_.start_timer(kServedChunkRetention, [served] {});
+  return served;
+}
+
+void FileCache::ensure_served_chunk(const std::shared_ptr<ServedFile>& served, const SharedFile& file,
+                                    uint64_t offset) {
+  if (!served->chunks.try_emplace(offset).second) return;
+  scheduler_.run_task(
+      Executor::kRead,
+      [file, offset] {
+        const uint64_t size = file->bytes.size();
+        const ByteSpan rest = file->bytes.subspan(std::min(offset, size));
+        return share_bytes(compress_chunk(rest.first(std::min(get_chunk_size(size), rest.size()))));
+      },
+      [served, offset](const TaskResult<SharedBytes>& chunk) {
+        served->chunks[offset] = chunk.value;
+        if (!chunk.value) served->chunks.erase(offset);
+        while (const auto request = served->waiting_requests.extract(offset)) {
+          chunk.value ? send_chunk(request.mapped(), served->file_size, chunk.value)
+                      : request.mapped().send_status(chunk.error);
+        }
+      });
+}
+
 void FileCache::serve_chunk(const wire::Envelope& request) {
   const Hash128 hash = parse_hash(request.chunk_request().hash());
   const uint64_t offset = request.chunk_request().offset();
   const Messenger::Responder responder = messenger_.make_responder(request, Channel::kBulk);
-  if (const auto load = loads_.find(hash);
-      load != loads_.end() && offset < load->second.bytes.size() && request.chunk_request().host() != host_) {
-    return send_chunk(responder, load->second.file_size,
-                      copy_chunk(load->second.bytes, load->second.file_size, offset));
+  if (const auto entry = loads_.find(hash);
+      entry != loads_.end() && request.chunk_request().host() != host_) {
+    Load& load = entry->second;
+    load.has_forwarded_chunks = true;
+    if (const uint64_t index = offset / get_chunk_size(load.file_size); index < load.chunks.size())
+      return send_chunk(responder, load.file_size, load.chunks[index]);
   }
-  // An open file outlasts its name. Otherwise it is served unverified, because the requester verifies it; and
-  // from the last directory, which is scrubbed, before the cache's.
+  // An open file outlasts its name.
+  if (const SharedFile file = find_open_file(hash)) {
+    const std::shared_ptr<ServedFile> served = ensure_served_file(hash, file->bytes.size());
+    ensure_served_chunk(served, file, offset);
+    // The next chunk is compressed while this one is sent.
+    if (const uint64_t next_offset = offset + get_chunk_size(served->file_size);
+        next_offset < served->file_size)
+      ensure_served_chunk(served, file, next_offset);
+    if (const SharedBytes& chunk = served->chunks.at(offset))
+      return send_chunk(responder, served->file_size, chunk);
+    served->waiting_requests.emplace(offset, responder);
+    return;
+  }
+  // Otherwise it is served unverified, because the requester verifies it; and from the last directory, which
+  // is scrubbed, before the cache's.
   scheduler_.run_task(
       Executor::kRead,
-      [&file_system = file_system_, directories = directories_, hash, open_file = find_open_file(hash),
+      [&file_system = file_system_, directories = directories_, hash,
        offset]() -> std::pair<uint64_t, Bytes> {
-        if (open_file)
-          return {open_file->bytes.size(), copy_chunk(open_file->bytes, open_file->bytes.size(), offset)};
         for (auto directory = directories.rbegin(); directory != directories.rend(); ++directory) {
           const fs::path path = get_cached_world_path(*directory, hash);
           // A truncation or an I/O error under a mapping would end the process.
           if (const uint64_t size = file_system.has_path(path) ? file_system.get_file_size(path) : 0;
               size > 0)
-            return {size,
-                    file_system.open_file(path)->read_range(std::min(offset, size), get_chunk_size(size))};
+            return {size, compress_chunk(file_system.open_file(path)->read_range(std::min(offset, size),
+                                                                                 get_chunk_size(size)))};
         }
         return {};
       },
       [responder](auto& result) {
         if (!result.error.empty()) return responder.send_status(result.error);
-        send_chunk(responder, result.value.first, std::move(result.value.second));
+        send_chunk(responder, result.value.first, share_bytes(std::move(result.value.second)));
       });
 }
 

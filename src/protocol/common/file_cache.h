@@ -53,11 +53,21 @@ class FileCache {
     std::vector<Address> sources;
     /// Until then, a first source without the file is asked again.
     Time first_source_deadline;
-    Bytes bytes;
+    /// The first chunks, each a block of storage/compression.h, as they are forwarded.
+    std::vector<SharedBytes> chunks;
     uint64_t file_size = 0;
     std::string last_error = "no reachable process has it";
     std::vector<FileHandler> handlers;
     bool is_evicted = false;
+    bool has_forwarded_chunks = false;
+  };
+
+  /// The compressed chunks of a verified file that other processes are fetching.
+  struct ServedFile {
+    uint64_t file_size = 0;
+    /// By offset; null while a task compresses it.
+    std::map<uint64_t, SharedBytes> chunks;
+    std::multimap<uint64_t, Messenger::Responder> waiting_requests;
   };
 
   SharedFile find_open_file(const Hash128& hash);
@@ -66,6 +76,10 @@ class FileCache {
   void receive_chunk(const Hash128& hash, const Address& source, const Reply& reply);
   void drop_source(const Hash128& hash, const Address& source, const std::string& error);
   void finish_load(const Hash128& hash, const FileResult& result);
+  /// Creates the entry if there is none, and drops it once the requests have ceased.
+  std::shared_ptr<ServedFile> ensure_served_file(const Hash128& hash, uint64_t file_size);
+  void ensure_served_chunk(const std::shared_ptr<ServedFile>& served, const SharedFile& file,
+                           uint64_t offset);
 
   FileSystem& file_system_;
   Messenger& messenger_;
@@ -73,6 +87,7 @@ class FileCache {
   const std::string host_;
   std::map<Hash128, std::weak_ptr<const MappedBytes>> open_files_;
   std::map<Hash128, Load> loads_;
+  std::map<Hash128, std::weak_ptr<ServedFile>> served_files_;
   Scheduler scheduler_;
 };
 

@@ -1,6 +1,16 @@
 #include "protocol/common/inventory_codec.h"
 
 namespace throng {
+namespace {
+
+/// Bounds the memory that a corrupt message can claim.
+constexpr uint32_t kMaxSpanRepeatCount = 127;
+
+RecordSpan shift_span(const RecordSpan& span, Tick tick_count) {
+  return {span.generation, span.region, span.first_tick + tick_count, span.last_tick + tick_count};
+}
+
+}  // namespace
 
 void append_span(wire::Spans& spans, const RecordSpan& span) {
   spans.add_generations(span.generation);
@@ -9,16 +19,39 @@ void append_span(wire::Spans& spans, const RecordSpan& span) {
   spans.add_last_ticks(span.last_tick);
 }
 
+wire::Spans compress_spans(std::span<const RecordSpan> spans) {
+  wire::Spans message;
+  while (!spans.empty()) {
+    const Tick interval_ticks = spans.size() > 1 ? spans[1].first_tick - spans[0].first_tick : 0;
+    uint32_t count = 0;
+    while (count < kMaxSpanRepeatCount && count + 1 < spans.size() &&
+           spans[count + 1] == shift_span(spans[count], interval_ticks))
+      ++count;
+    append_span(message, spans.front());
+    message.add_repeat_counts(count);
+    message.add_repeat_interval_ticks(count > 0 ? interval_ticks : 0);
+    spans = spans.subspan(count + 1);
+  }
+  return message;
+}
+
 std::vector<RecordSpan> parse_spans(const wire::Spans& spans) {
   const int count = spans.regions_size();
   if (spans.generations_size() != count || spans.first_ticks_size() != count ||
-      spans.last_ticks_size() != count) {
+      spans.last_ticks_size() != count || spans.repeat_interval_ticks_size() != spans.repeat_counts_size() ||
+      (spans.repeat_counts_size() != 0 && spans.repeat_counts_size() != count)) {
     throw CorruptDataError("the columns of {} spans differ in length", count);
   }
   std::vector<RecordSpan> result;
   for (int index = 0; index < count; ++index) {
     result.push_back({Generation(spans.generations(index)), spans.regions(index), spans.first_ticks(index),
                       spans.last_ticks(index)});
+    const uint32_t repeat_count = spans.repeat_counts().empty() ? 0 : spans.repeat_counts(index);
+    if (repeat_count > kMaxSpanRepeatCount)
+      throw CorruptDataError("a span repeats {} times, expected at most {}", repeat_count,
+                             kMaxSpanRepeatCount);
+    for (uint32_t repeat = 0; repeat < repeat_count; ++repeat)
+      result.push_back(shift_span(result.back(), spans.repeat_interval_ticks(index)));
   }
   return result;
 }

@@ -10,6 +10,9 @@ namespace throng {
 
 void append_span(wire::Spans& spans, const RecordSpan& span);
 
+/// Encodes the retained ticks of a chain as repetitions. Nothing may be appended to the result.
+wire::Spans compress_spans(std::span<const RecordSpan> spans);
+
 /// Throws CorruptDataError.
 std::vector<RecordSpan> parse_spans(const wire::Spans& spans);
 

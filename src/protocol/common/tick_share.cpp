@@ -2,8 +2,8 @@
 
 #include <array>
 
-// Each share is its tick; a bit mask of the scalars that have changed; their differences; and its three lists
-// of counts. All are varints.
+// Each share is its tick; a bit mask of the scalars that have changed; their differences; a bit mask of
+// its lists of counts that are not empty; and those lists. All are varints.
 
 namespace throng {
 namespace {
@@ -39,14 +39,16 @@ auto list_scalars(Share& share) {
                     &share.region_key_hash};
 }
 
-template <typename Share>
-auto list_sparse_counts(Share& share) {
+void visit_sparse_counts(auto& share, const auto& visit) {
   auto& tally = share.summary.tally;
-  return std::array{&tally.exit_counts, &tally.door_counts, &tally.cohort_removal_counts};
+  visit(tally.exit_counts);
+  visit(tally.door_counts);
+  visit(tally.cohort_removal_counts);
+  visit(tally.keyed_counts);
 }
 
-static_assert(sizeof(StepTally) + sizeof(StateSummary) == 16 * sizeof(uint64_t) + 3 * sizeof(SparseCounts),
-              "list_scalars or list_sparse_counts lacks a field");
+static_assert(sizeof(StepTally) + sizeof(StateSummary) == 16 * sizeof(uint64_t) + 4 * sizeof(SparseCounts),
+              "list_scalars or visit_sparse_counts lacks a field");
 
 }  // namespace
 
@@ -78,14 +80,21 @@ Bytes encode_tick_shares(std::span<const TickShare> shares) {
       const uint64_t difference = *values[index] - *previous_values[index];
       if (difference != 0) append_varint(bytes, (difference << 1) ^ (0 - (difference >> 63)));
     }
-    for (const SparseCounts* const counts : list_sparse_counts(share)) {
-      append_varint(bytes, counts->get_entries().size());
-      uint32_t previous_index = 0;
-      for (const auto& [index, count] : counts->get_entries()) {
+    uint64_t list_mask = 0;
+    int list_index = 0;
+    visit_sparse_counts(share, [&](const auto& counts) {
+      list_mask |= uint64_t{!counts.get_entries().empty()} << list_index++;
+    });
+    append_varint(bytes, list_mask);
+    visit_sparse_counts(share, [&](const auto& counts) {
+      if (counts.get_entries().empty()) return;
+      append_varint(bytes, counts.get_entries().size());
+      uint64_t previous_index = 0;
+      for (const auto& [index, count] : counts.get_entries()) {
         append_varint(bytes, index - std::exchange(previous_index, index));
         append_varint(bytes, count);
       }
-    }
+    });
   }
   return bytes;
 }
@@ -101,14 +110,17 @@ void decode_tick_shares(ByteSpan bytes, const std::function<void(const TickShare
       const uint64_t zigzag = reader.read_varint();
       *values[std::countr_zero(mask)] += (zigzag >> 1) ^ (0 - (zigzag & 1));
     }
-    for (SparseCounts* const counts : list_sparse_counts(share)) {
-      *counts = {};
-      uint32_t index = 0;
+    uint64_t list_mask = reader.read_varint();
+    visit_sparse_counts(share, [&]<typename Integer>(BasicSparseCounts<Integer>& counts) {
+      counts = {};
+      if ((std::exchange(list_mask, list_mask >> 1) & 1) == 0) return;
+      Integer index = 0;
       for (uint64_t entry_count = reader.read_varint(); entry_count > 0; --entry_count) {
-        index += static_cast<uint32_t>(reader.read_varint());
-        counts->add_count(index, static_cast<uint32_t>(reader.read_varint()));
+        index += static_cast<Integer>(reader.read_varint());
+        counts.add_count(index, static_cast<Integer>(reader.read_varint()));
       }
-    }
+    });
+    if (list_mask != 0) throw CorruptDataError("a tick's share has an unknown list of counts");
   }
 }
 

@@ -113,6 +113,9 @@ class CoordinatorMachine final : public Coordinator {
     status.has_lease = status.is_confirmed;
     status.is_confirmed &=
         !fence_.is_registration_pending() && !fence_.has_waiting_nodes() && !term_->restorer.has_lost_runs();
+    // Without a cluster ID, nothing names the absent nodes that may have the manifest of an unlisted run.
+    if (leadership_.get_cluster_id() == 0)
+      status.is_confirmed &= term_->queue.get_sweeper().get_unlisted_runs().empty();
     term_->queue.describe_cluster(status);
     return status;
   }

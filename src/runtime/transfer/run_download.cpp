@@ -1,5 +1,9 @@
 #include "runtime/transfer/run_download.h"
 
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
 #include "runtime/http/api_json.h"
 #include "runtime/http/cluster_client.h"
 #include "runtime/open_run.h"
@@ -14,6 +18,9 @@ namespace throng {
 namespace {
 
 constexpr auto kDownloadLockTimeout = std::chrono::milliseconds(300);
+/// A cluster starts to recompute the lost ticks of a run that has ended after 30 s.
+constexpr auto kDownloadUnavailableTimeout = std::chrono::seconds(120);
+constexpr auto kMinDownloadRetryDelay = std::chrono::seconds(1);
 
 /// Stores each region's records under its owner, where a reader looks first.
 class DirectoryTarget final : public TransferTarget {
@@ -81,6 +88,16 @@ Generation choose_generation(RunReader& copy, Tick tick_count) {
   return std::max(generation, Generation(copy.get_summaries(tick_count - 1, 1).at(0).generation + 1));
 }
 
+/// Copies the ticks that `directory` lacks, in a new generation.
+void download_remaining_ticks(RunReader& source, RunId run, const std::filesystem::path& directory,
+                              const TransferObserver& observe_progress) {
+  const std::unique_ptr<RunReader> copy = open_run_directory(directory);
+  const Tick tick_count = copy->get_progress().committed_tick_count;
+  const TransferStart start{run, choose_generation(*copy, tick_count), tick_count};
+  DirectoryTarget target(directory, start);
+  transfer_run(source, start, target, observe_progress);
+}
+
 }  // namespace
 
 void download_run(const std::string& url, const std::filesystem::path& directory,
@@ -98,11 +115,29 @@ void download_run(const std::string& url, const std::filesystem::path& directory
                     run_url);
 
   const FileDescriptor lock = acquire_lock_file(get_run_lock_path(directory), kDownloadLockTimeout);
-  const std::unique_ptr<RunReader> copy = open_run_directory(directory);
-  const Tick tick_count = copy->get_progress().committed_tick_count;
-  const TransferStart start{run, choose_generation(*copy, tick_count), tick_count};
-  DirectoryTarget target(directory, start);
-  transfer_run(*source, start, target, observe_progress);
+  using Clock = std::chrono::steady_clock;
+  // Empty unless the last window has failed.
+  std::optional<Clock::time_point> deadline;
+  std::chrono::seconds retry_delay = kMinDownloadRetryDelay;
+  while (true) {
+    try {
+      download_remaining_ticks(*source, run, directory, [&](Tick copied_tick_count, Tick tick_count) {
+        deadline.reset();
+        observe_progress(copied_tick_count, tick_count);
+      });
+      break;
+    } catch (const UnavailableError& error) {
+      if (!deadline) {
+        spdlog::warn("{}; waiting up to {} s", error.what(), kDownloadUnavailableTimeout.count());
+        deadline = Clock::now() + kDownloadUnavailableTimeout;
+        retry_delay = kMinDownloadRetryDelay;
+      }
+      if (Clock::now() >= *deadline) throw;
+      // A failed attempt leaves the frames of its last window in the directory, so the delay doubles.
+      std::this_thread::sleep_until(std::min(Clock::now() + retry_delay, *deadline));
+      retry_delay *= 2;
+    }
+  }
   if (progress.is_finished) get_system_file_system().replace_file(get_finished_marker_path(directory), {});
 }
 

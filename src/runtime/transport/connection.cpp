@@ -21,6 +21,8 @@ constexpr std::array<uint8_t, 8> kPreamble = {'T', 'H', 'R', 'O', 'N', 'G', 0, 1
 /// Of a sender with a cluster tag, which follows.
 constexpr std::array<uint8_t, 8> kTaggedPreamble = {'T', 'H', 'R', 'O', 'N', 'G', 1, 1};
 constexpr size_t kReadBufferBytes = 16 << 10;
+/// Asio joins the first buffers of a write into one TLS record up to this size.
+constexpr size_t kFirstRecordBytes = 8 << 10;
 
 // A stream must either break during a partition or work right after it: one that breaks later costs another
 // recovery (journal/transport.md). So each timeout ends soon after a retransmission, which Linux makes 7 s
@@ -61,6 +63,12 @@ void set_socket_options(tcp::socket& socket, const TcpOptions& options) {
     spdlog::info("cannot set TCP option {}: {}; before Linux 6.15, a lost packet delays a run by 200 ms",
                  name, error.message());
   }
+}
+
+void set_cork(tcp::socket& socket, bool is_corked) {
+  const int value = is_corked ? 1 : 0;
+  if (::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value)) != 0)
+    throw_system_error("cannot set TCP_CORK");
 }
 
 }  // namespace
@@ -149,7 +157,11 @@ asio::awaitable<size_t> Connection::read_some(std::span<uint8_t> output) {
 
 asio::awaitable<void> Connection::write_buffers(std::span<const asio::const_buffer> buffers) {
   if (tls_stream_) {
+    // Each TLS record is a system call, and would be a packet of its own.
+    const bool is_corked = asio::buffer_size(buffers) > kFirstRecordBytes;
+    if (is_corked) set_cork(socket_, true);
     co_await asio::async_write(*tls_stream_, buffers, use_awaitable);
+    if (is_corked) set_cork(socket_, false);
   } else {
     // Asio's default completion condition limits each system call to 64 KiB.
     const auto get_write_limit = [](std::error_code error, size_t) { return error ? 0 : SIZE_MAX; };

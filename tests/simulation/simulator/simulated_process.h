@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "simulation/simulator/simulated_disk.h"
@@ -33,11 +34,18 @@ struct SimulatedSystem {
     return !blocked_links.empty() && blocked_links.contains({from, to});
   }
 
+  /// If the pool has jobs or notifications, lets them end and delivers them after `timing.compute`.
+  void schedule_notifications();
+
   Random random;
   /// A separate sequence, so that late messages do not change the faults that a seed draws.
   Random late_random;
   EventQueue events;
   Timing timing;
+  /// What the workers of `pool` have queued.
+  std::vector<std::function<void()>> notifications;
+  std::mutex notification_mutex;
+  bool are_notifications_scheduled = false;
   ThreadPool pool;
   /// The running processes.
   std::map<Address, std::shared_ptr<SimulatedProcess>> processes;
@@ -82,6 +90,7 @@ class SimulatedProcess final : public Environment,
   uint64_t generate_random() override { return system_.random.draw_bits(); }
   double get_process_cpu_seconds() override { return 0; }
   uint64_t get_process_memory_bytes() override { return memory_bytes; }
+  Duration get_stolen_time() override { return stolen_time; }
   void start_timer(Duration delay, std::function<void()> callback) override;
   void send_message(const Address& address, Channel channel, Message message) override;
   void open_stream(const Address& address, Channel channel) override;
@@ -89,6 +98,7 @@ class SimulatedProcess final : public Environment,
   void reset_incoming_stream() override { is_reset_requested_ = true; }
   void post_task(Executor executor, std::function<void()> task,
                  std::function<void(Duration)> completion) override;
+  std::function<void()> make_notifier(std::function<void()> callback) override;
   ThreadPool& get_executor_pool(Executor) override { return system_.pool; }
   std::optional<ComputeTask> get_compute_task(Executor executor) override;
   ThreadPool& get_compute_pool() override { return system_.pool; }
@@ -113,6 +123,7 @@ class SimulatedProcess final : public Environment,
 
   std::unique_ptr<Machine> machine;
   uint64_t memory_bytes = 0;
+  Duration stolen_time{};
   /// Multiplies the duration of compute tasks.
   uint32_t slowdown = 1;
   /// Added to each message that it sends, and to each task of its disk.
@@ -129,6 +140,8 @@ class SimulatedProcess final : public Environment,
   ComputeState compute_state = ComputeState::kWorking;
   /// The tasks of these executors use no processor time, and do not end.
   std::set<Executor> blocked_executors;
+  /// Those of these use processor time, and do not end either.
+  std::set<Executor> looping_executors;
   /// Posting a task to this executor throws, as when its thread cannot start.
   std::optional<Executor> failing_executor;
   /// Compute tasks complete without a value, as when they run out of memory.

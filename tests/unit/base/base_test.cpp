@@ -48,6 +48,7 @@ TEST(TaskGraph, StartsReadyTasksByOrderAndReturnsAtEachEvent) {
   graph.add_task(tasks[3], {.is_held = true}, {}, [&] { log += 'd'; });
   graph.wait_for_event();
   EXPECT_EQ(log, "b");
+  graph.take_event();
   graph.wait_for_event();
   EXPECT_EQ(log, "bac");
   EXPECT_FALSE(graph.is_active());
@@ -90,9 +91,25 @@ TEST(TaskGraph, RethrowsAnExceptionAndSkipsTheDependents) {
     TaskGraph graph(pool);
     graph.add_task(tasks[0], {}, {}, [] { throw InputError("failed task"); });
     graph.add_task(tasks[1], {}, std::array{tasks.data()}, [] { FAIL(); });
-    EXPECT_THROW(graph.wait_for_event(), InputError);
+    graph.wait_for_event();
+    EXPECT_THROW(graph.take_event(), InputError);
     EXPECT_FALSE(graph.is_active());
   }
+}
+
+TEST(TaskGraph, CallsTheListenerOncePerTakenEventAndForAnException) {
+  ThreadPool pool(1, [] {});
+  std::array<TaskGraph::Task, 3> tasks;
+  int call_count = 0;
+  TaskGraph graph(pool, [&] { ++call_count; });
+  for (const size_t index : {0, 1}) graph.add_task(tasks[index], {.is_event = true}, {}, [] {});
+  pool.wait_for_jobs();
+  EXPECT_EQ(call_count, 1);
+  graph.take_event();
+  graph.add_task(tasks[2], {}, {}, [] { throw InputError("failed task"); });
+  pool.wait_for_jobs();
+  EXPECT_EQ(call_count, 2);
+  EXPECT_THROW(graph.take_event(), InputError);
 }
 
 TEST(TaskGraph, CancellingLetsOnlyTheRunningTaskFinish) {

@@ -22,6 +22,7 @@ TEST(PeersTest, TestsEachRegionAtMostTwiceWhenVehicleRangesLinkAllPairs) {
                        .ranges = {.lane_bounds = bounds, .vehicle_read_box = world_bounds},
                        .owner = NodeId(index % kNodeCount)});
   }
+  const ReachTest can_reach_region = make_reach_test();
   ASSERT_TRUE(can_reach_region(regions.front(), regions.back(), reach, {}));
   const RegionMap map(world_bounds, {}, regions);
 

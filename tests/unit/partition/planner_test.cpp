@@ -61,6 +61,7 @@ class PlannerTest : public testing::Test {
   std::map<NodeId, LoadReport> make_reports() {
     std::map<NodeId, LoadReport> reports;
     std::map<NodeId, double> min_sizes;
+    std::map<NodeId, double> times;
     for (const Region& region : map_->get_regions()) {
       const uint32_t count = count_entities(region.bounds);
       RegionLoad load = {region.key, count, 0, StepWork{count, 0, 0, 150ULL * count}.get_cost()};
@@ -69,6 +70,8 @@ class PlannerTest : public testing::Test {
       LoadReport& report = reports.try_emplace(region.owner, LoadReport{region.owner, tick_}).first->second;
       report.completed_cost += kMinReportIntervalTicks * load.cost;
       report.entity_count += count;
+      times[region.owner] +=
+          kMinReportIntervalTicks * static_cast<double>(load.cost) * get_time_factor_(region.bounds);
       min_sizes[region.owner] += count * get_min_range_size_(region.bounds);
       report.regions.push_back(load);
     }
@@ -76,8 +79,7 @@ class PlannerTest : public testing::Test {
       report.round_ticks = map_->get_intervals().round_ticks;
       // The square root of the entity count times the mean of the entities' minimums.
       report.received_ghost_count = std::llround(std::sqrt(min_sizes[node]));
-      report.busy_time_us =
-          std::llround(static_cast<double>(report.completed_cost) / 1000 * get_slowdown_(node));
+      report.busy_time_us = std::llround(times[node] / 1000 * get_slowdown_(node));
     }
     return reports;
   }
@@ -150,6 +152,8 @@ class PlannerTest : public testing::Test {
   std::vector<InitialBlock> blocks_ = {{make_square(1000, 1000, 900), 700'000},
                                        {make_square(5000, 300, 400), 300'000}};
   std::function<double(NodeId)> get_slowdown_ = [](NodeId) { return 1.0; };
+  /// The time per counted cost at a location.
+  std::function<double(const Box3&)> get_time_factor_ = [](const Box3&) { return 1.0; };
   /// The entity count at which a range at a location has as many ghosts.
   std::function<double(const Box3&)> get_min_range_size_ = [](const Box3&) { return 0; };
   std::vector<PlannerNode> nodes_;
@@ -210,6 +214,15 @@ TEST(FailureDomainsTest, ZonesNeedATenthOfTheNodesOutsideTheLargest) {
   EXPECT_FALSE(FailureDomains(nodes).has_zones());
   nodes.pop_back();
   EXPECT_TRUE(FailureDomains(nodes).has_zones());
+}
+
+TEST(FailureDomainsTest, ANodeThatIsNotListedSharesTheDomainOfItsHost) {
+  std::vector<PlannerNode> nodes = make_planner_nodes(3);
+  nodes[0].zone = nodes[1].zone = "a";
+  const FailureDomains domains(nodes);
+  ASSERT_TRUE(domains.has_zones());
+  EXPECT_EQ(domains.get_domain(nodes[2].host, "a"), domains.get_domain(nodes[2].host, ""));
+  EXPECT_EQ(domains.get_domain("other-host", "a"), domains.get_domain(nodes[0].host, "a"));
 }
 
 TEST_F(PlannerTest, ConstantLoadIsBalancedAndKeepsItsMap) {
@@ -282,6 +295,19 @@ TEST_F(PlannerTest, PlacementFollowsUnequalSpeeds) {
   EXPECT_LT(measure_imbalance(), 1.2);
 }
 
+TEST_F(PlannerTest, ANewOwnerOfALocationThatIsSlowerThanItsCountsIsNotOverloaded) {
+  get_time_factor_ = [](const Box3& box) { return box.min.x > 4'000'000 ? 2.0 : 1.0; };
+  start_planner(24);
+  run_ticks(600);
+  const NodeId owner = std::ranges::find_if(map_->get_regions(), [&](const Region& region) {
+                         return get_time_factor_(region.bounds) > 1 && count_entities(region.bounds) > 0;
+                       })->owner;
+  std::ranges::find(nodes_, owner, &PlannerNode::id)->id = NodeId(nodes_.size());
+  run_ticks(kMinReportIntervalTicks + kMapDelayTicks);
+  ASSERT_TRUE(make_reports().contains(NodeId(nodes_.size())));
+  EXPECT_LT(measure_imbalance(), 1.3);
+}
+
 TEST_F(PlannerTest, NodesOfOneHostShareTheirSpeedUnlessOneIsVerySlow) {
   get_slowdown_ = [](NodeId node) { return node % 10 < 3 ? 2.0 : 1.0; };
   start_planner(50, {}, 10);
@@ -324,7 +350,7 @@ TEST_F(PlannerTest, RangesGrowOnlyWhereTheyHaveMoreGhostsThanEntities) {
   run_ticks_without_ghost_heavy_nodes(1500);
   EXPECT_LE(map_count_, map_count + 2);
   EXPECT_LT(planner_->get_balance().p95_load, 1.25);
-  EXPECT_GT(planner_->get_balance().max_load, 1.4);
+  EXPECT_GT(planner_->get_balance().max_load, 1.1);
   EXPECT_EQ(planner_->get_balance().idle_node_count, 0);
 }
 
@@ -420,6 +446,18 @@ TEST_F(PlannerTest, LosingOrAddingANodeMovesLittle) {
   nodes_ = make_planner_nodes(200, 10);
   run_ticks(100);
   EXPECT_LT(measure_imbalance(), 1.25);
+}
+
+TEST_F(PlannerTest, ContendedNodesAreNeitherOwnersNorReplicasWhileTwoOtherHostsRemain) {
+  start_planner(4);
+  for (const size_t contended_count : {1, 2, 3}) {
+    nodes_[contended_count].is_contended = true;
+    run_ticks(50);
+    std::set<NodeId> used_nodes;
+    for (const Region& region : map_->get_regions()) used_nodes.insert({region.owner, region.replica});
+    EXPECT_EQ(used_nodes.size(), contended_count < 3 ? 4 - contended_count : 4);
+    EXPECT_EQ(used_nodes.contains(NodeId{1}), contended_count == 3);
+  }
 }
 
 TEST_F(PlannerTest, ReplicasFormFewEvenCopysets) {

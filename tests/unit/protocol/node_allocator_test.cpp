@@ -117,6 +117,21 @@ TEST_F(NodeAllocatorTest, ARunGivesItsVariantTheNodesThatDoNotMakeItFaster) {
   EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 32), Pair(2, 32)));
 }
 
+TEST_F(NodeAllocatorTest, ARunThatIsBehindItsGroupOrHasMoreAgentsGetsMoreOfItsNodes) {
+  create_nodes(64, 64);
+  demands_ = {{1, "metro", 2'000'000}, {2, "metro", 2'000'000}};
+  for (RunDemand& demand : demands_) demand.useful_node_count = 100;
+  demands_[0].committed_tick_count = 900;
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 32), Pair(2, 32)));
+  demands_[0].committed_tick_count = 4000;
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 22), Pair(2, 42)));
+  demands_[0].agent_count = 200'000;
+  demands_[0].committed_tick_count = 30'000;
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 8), Pair(2, 56)));
+  demands_[0].group = "city";
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 32), Pair(2, 32)));
+}
+
 TEST_F(NodeAllocatorTest, AHigherPriorityGetsAllNodesThatItCanUse) {
   create_nodes(16, 16);
   demands_ = {{1, "city", 1'000'000}};

@@ -21,6 +21,7 @@ TickShare make_share(Tick tick, uint64_t seed) {
   summary.tally.door_counts.add_count(0);
   summary.tally.door_counts.add_count(UINT32_MAX, UINT32_MAX);
   summary.tally.cohort_removal_counts.add_count(3);
+  summary.tally.add_count(TallyKind::kAreaVehicleSpeedSum, uint64_t{1} << 40, uint64_t{1} << 50);
   for (uint64_t* const value :
        {&summary.candidate_count, &summary.ghost_count, &summary.ghost_bytes, &summary.stored_bytes})
     *value = draw();
@@ -32,12 +33,12 @@ TEST(TickShareTest, DecodesEveryField) {
   EXPECT_EQ(decode_all_shares(encode_tick_shares(shares)), shares);
 }
 
-TEST(TickShareTest, AnUnchangedShareTakesFiveBytes) {
+TEST(TickShareTest, AnUnchangedShareTakesThreeBytes) {
   std::vector<TickShare> shares = {make_share(7, 0)};
   shares[0].summary.tally = {};
   const size_t first_size = encode_tick_shares(shares).size();
   ++shares.emplace_back(TickShare(shares[0])).summary.tick;
-  EXPECT_EQ(encode_tick_shares(shares).size(), first_size + 5);
+  EXPECT_EQ(encode_tick_shares(shares).size(), first_size + 3);
 }
 
 TEST(TickShareTest, RefusesATruncatedShareAndAnUnknownField) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 #include "routing/route_graph.h"
 
 namespace throng {
@@ -22,6 +24,22 @@ Bytes encode_queue(uint32_t count, float speed_share = 1, ByteSpan previous_byte
 
 uint32_t decode_toll(const Bytes& toll_bytes) {
   return decode_tolls(toll_bytes, kCapacities.size())[kPassage];
+}
+
+TEST(KeyedSumsTest, SortedSharesCombineLikeTheirTerms) {
+  KeyedSums sums;
+  std::map<uint64_t, uint64_t> expected_sums;
+  for (const uint64_t share_index : {3, 0, 4, 1, 2}) {
+    KeyedSums share;
+    for (uint64_t key = 90 * share_index; key < 90 * share_index + 200; key += 1 + share_index) {
+      share.add_term(key, key + 1);
+      expected_sums[key] += key + 1;
+    }
+    sums.add_encoded_sums(share.encode_sums());
+  }
+  std::vector<KeyedSums::Entry> expected_entries;
+  for (const auto& [key, sum] : expected_sums) expected_entries.push_back({key, sum});
+  EXPECT_TRUE(std::ranges::equal(sums.combine_terms(), expected_entries));
 }
 
 TEST(QueueTableTest, WaitIsTheServiceTimeOfThoseAheadLessTheWalk) {
@@ -56,6 +74,19 @@ TEST(QueueTableTest, FindsTheRowOfEachPassageAmongMany) {
                          capacities.size());
   for (uint32_t passage = 0; passage < capacities.size(); ++passage)
     EXPECT_NEAR(table.compute_wait(passage, 2000), std::max(get_count(passage) * 1340.0 - 2000, 0.0), 250);
+}
+
+TEST(QueueTableTest, FindsRowsAtTheEndsOfPagesAndNoneInEmptyPages) {
+  const std::vector<float> capacities(4097, 1);
+  const std::vector<uint32_t> queued_passages = {511, 512, 1023, 2048, 2049, 4096};
+  KeyedSums sums;
+  for (const uint32_t passage : queued_passages) add_queue_sample(passage, 0, 1, passage, sums);
+  const QueueTable table(encode_queue_table(sums.combine_terms(), capacities, {}, TollUpdate::kReplace),
+                         capacities.size());
+  for (uint32_t passage = 0; passage < capacities.size(); ++passage) {
+    const bool has_queue = std::ranges::binary_search(queued_passages, passage);
+    EXPECT_NEAR(table.compute_wait(passage, 2000), has_queue ? passage * 1340.0 - 2000 : 0, 250) << passage;
+  }
 }
 
 TEST(QueueTableTest, FreeFlowHasNoBytes) {

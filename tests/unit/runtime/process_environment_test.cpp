@@ -33,6 +33,27 @@ TEST(ProcessEnvironmentTest, CountsTheProcessorTimeOfThePoolForTheComputeTask) {
   release.count_down();
   const auto work = asio::make_work_guard(environment.get_loop());
   while (!is_completed) environment.get_loop().run_one();
+  environment.get_compute_pool().wait_for_jobs();
+  EXPECT_FALSE(environment.get_compute_task());
+}
+
+TEST(ProcessEnvironmentTest, AJobOfTheComputePoolIsAComputeTaskThatEndsWithEachNotification) {
+  ProcessEnvironment environment(parse_endpoint("127.0.0.1:0"), std::nullopt, 1);
+  const auto work = asio::make_work_guard(environment.get_loop());
+  int callback_count = 0;
+  environment.post_task(Executor::kCompute, [] {}, [&](Duration) { ++callback_count; });
+  while (callback_count < 1) environment.get_loop().run_one();
+  std::latch release(1);
+  environment.get_compute_pool().post_job([&, notify = environment.make_notifier([&] { ++callback_count; })] {
+    notify();
+    release.wait();
+  });
+  const std::optional<ComputeTask> first_task = environment.get_compute_task();
+  while (callback_count < 2) environment.get_loop().run_one();
+  const std::optional<ComputeTask> second_task = environment.get_compute_task();
+  release.count_down();
+  environment.get_compute_pool().wait_for_jobs();
+  EXPECT_TRUE(first_task && second_task && first_task->number != second_task->number);
   EXPECT_FALSE(environment.get_compute_task());
 }
 

@@ -165,8 +165,9 @@ class EntityExchangeTest : public testing::Test {
                                                                                           : entities[index]);
     }
     std::vector<uint32_t> departed_indices;
-    nodes_[region.owner].exchange.route_source(source, {entities, removed_indices, births, vehicles},
-                                               builder_, departed_indices);
+    nodes_[region.owner].exchange.route_source(
+        source, {builder_.retain_entities(entities), removed_indices, births, vehicles}, builder_,
+        departed_indices);
     remove_entities(entities, departed_indices);
     return entities;
   }

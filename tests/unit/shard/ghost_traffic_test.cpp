@@ -8,8 +8,8 @@
 #include "partition/peers.h"
 #include "reference/reference_simulation.h"
 #include "shard/layout.h"
+#include "shard/peer_stream.h"
 #include "shard/region_population.h"
-#include "storage/entity_codec.h"
 #include "support/box_domain.h"
 #include "support/shard_cluster.h"
 
@@ -179,7 +179,7 @@ std::string describe_ghost_count_errors(const std::string& scenario, uint32_t sp
   const Model model(world, make_run_definition(*world));
   ShardCluster cluster(model, pool, {{.split_threshold = split_threshold}, make_planner_nodes(64), 0, false});
   ReferenceSimulation reference(model, pool);
-  std::map<std::pair<NodeId, NodeId>, std::vector<Entity>> streams;
+  std::map<std::pair<NodeId, NodeId>, PeerStream> streams;
   std::vector<Entity> previous_entities;
   size_t total_ghost_count = 0;
   std::string errors;
@@ -200,9 +200,8 @@ std::string describe_ghost_count_errors(const std::string& scenario, uint32_t sp
       for (const PeerMessage& message : node.inbox) {
         ByteReader reader(*message.payload);
         if (reader.read_varint() != 0) throw std::logic_error("the message has snapshots");
-        std::vector<Entity>& stream = streams[{message.peer, region.owner}];
-        apply_delta(reader, stream);
-        expected_count += std::ranges::count_if(stream, is_ghost);
+        PeerStream& stream = streams[{message.peer, region.owner}];
+        expected_count += std::ranges::count_if(stream.decode_set(message.tick, reader), is_ghost);
       }
       // An agent that has just left the region becomes its ghost without a message.
       for (const Entity& previous : previous_entities) {

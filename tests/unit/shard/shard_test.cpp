@@ -242,7 +242,8 @@ class OpenTicksTest : public ShardTest, public testing::WithParamInterface<uint3
   }
 
   void compute_node(NodeId node) {
-    const ShardProgress progress = shards_[node].wait_for_progress();
+    shards_[node].wait_for_progress();
+    const ShardProgress progress = shards_[node].take_progress();
     for (const PeerMessage& message : progress.outgoing)
       undelivered_.emplace_back(message.peer, PeerMessage{message.tick, node, message.payload});
     for (const ShardOutput& output : progress.outputs) {

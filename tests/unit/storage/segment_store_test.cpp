@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "entity/tally.h"
 #include "storage/chain.h"
 #include "storage/entity_codec.h"
@@ -129,6 +131,22 @@ TEST_F(SegmentStoreTest, SpansFollowAppendsInAnyOrder) {
   for (const Tick tick : {5, 9, 8, 8}) store.append_frame(make_frame(tick));
   store.sync_frames();
   EXPECT_THAT(store.list_spans(), ElementsAre(RecordSpan{kGeneration, kRegion, 5, 10}));
+}
+
+TEST_F(SegmentStoreTest, SpansIncludeTheRecordsThatAreAppendedDuringTheFirstListing) {
+  constexpr Tick kStoredCount = 2000;
+  constexpr Tick kAppendedCount = 20;
+  SegmentStore store = open_store();
+  for (Tick tick = 0; tick < kStoredCount; ++tick) store.append_frame(make_frame(tick));
+  store.sync_frames();
+  auto listing = std::async(std::launch::async, [&] { return store.list_spans(); });
+  for (Tick tick = kStoredCount; tick < kStoredCount + kAppendedCount; ++tick) {
+    store.append_frame(make_frame(tick));
+    store.sync_frames();
+  }
+  EXPECT_THAT(listing.get(), ElementsAre(testing::Field(&RecordSpan::first_tick, 0)));
+  EXPECT_THAT(store.list_spans(),
+              ElementsAre(RecordSpan{kGeneration, kRegion, 0, kStoredCount + kAppendedCount - 1}));
 }
 
 TEST_F(SegmentStoreTest, FindsFramesOfManyBlocksThatWereAppendedOutOfOrder) {

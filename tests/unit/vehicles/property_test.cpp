@@ -2,6 +2,7 @@
 // of each test, and THRONG_FIRST_SEED the first.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -96,6 +97,11 @@ TEST(VehicleProperties, CutsAndOpenDoorsChangeNoTrajectory) {
 
 TEST(VehicleProperties, TangledRoadsWithClosuresEmpty) {
   run_seeds(make_tangle_scenario, 40, 7);
+}
+
+TEST(KnownIssueTest, ATurningVehicleTouchesNoWaitingOneOnRoadsThatFoldBack) {
+  TrafficRun run(make_tangle_scenario(1117));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run.run_to_end()), "overlap");
 }
 
 TEST(VehicleProperties, ShortRoadsWithClosingExitsEmpty) {

@@ -172,7 +172,7 @@ struct Crowding {
 };
 
 HWY_INLINE Crowding compute_crowding(const PairSums& sums, const PartVector& direction) {
-  const F32 forward_moment = compute_dot_product({sums.moment_x, sums.moment_y}, direction);
+  const F32 forward_moment = compute_dot_product(direction, {sums.moment_x, sums.moment_y});
   const F32 ahead = sums.weighted_count * set_f32(kCountShare) + sums.front_weight * set_f32(kFrontShare) +
                     forward_moment * set_f32(kMomentShare);
   return {hn::Max(ahead, hn::Zero(kF32)), hn::Max(hn::Neg(forward_moment), hn::Zero(kF32))};

@@ -8,9 +8,9 @@
 
 #include <bit>
 
-#include "entity/entity_loads-inl.h"
 #include "model/pedestrian/pedestrian.h"
 #include "model/pedestrian/simd/kernel_lanes-inl.h"
+#include "routing/route_lanes-inl.h"
 #include "spatial/heading.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -20,13 +20,6 @@ namespace throng::HWY_NAMESPACE {
 HWY_INLINE I32 compute_heading_ranks(const StatusLanes& status, Tick tick) {
   const I32 rotation = set_i32(kHeadingCount + 3 * kHeadingCount / 4 - get_priority_heading(tick));
   return hn::ShiftLeft<6>(hn::And(hn::And(status.bytes, set_i32(0xFF)) + rotation, set_i32(128)));
-}
-
-/// has_started for all lanes.
-HWY_INLINE Mask32 test_started(const StatusLanes& status, Tick tick) {
-  constexpr hn::RebindToUnsigned<decltype(kI32)> kU32;
-  const I32 min_tick = hn::BitCast(kI32, hn::Min(hn::BitCast(kU32, status.timer), hn::Set(kU32, tick)));
-  return hn::Or(status.test_flags(kDoorStateFlag), min_tick == status.timer);
 }
 
 /// is_under_way for all lanes.

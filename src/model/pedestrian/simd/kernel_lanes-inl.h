@@ -16,23 +16,29 @@ HWY_INLINE I16 set_pair(Int16Pair value) {
   return to_halves(set_i32(value));
 }
 
-/// A part's vectors in the plane.
-struct PartVector {
-  F32 x;
-  F32 y;
+/// A vector in the plane for each lane.
+template <typename Floats>
+struct LaneVector {
+  Floats x;
+  Floats y;
 };
+using PartVector = LaneVector<F32>;
 
-HWY_INLINE F32 compute_dot_product(const PartVector& first, const PartVector& second) {
+template <typename Floats>
+HWY_INLINE Floats compute_dot_product(const LaneVector<Floats>& first,
+                                      const std::type_identity_t<LaneVector<Floats>>& second) {
   return first.x * second.x + first.y * second.y;
 }
 
 /// RoadFootprint::contains in the plane, with the same roundings, for points at `offset` from the starts of
 /// the capsules' axes. No such axis has a LaneSegment::stretch.
-HWY_INLINE hn::Mask<decltype(kF32)> test_capsules(const PartVector& offset, const PartVector& direction,
-                                                  F32 length, F32 radius) {
-  const F32 along = compute_dot_product(offset, direction);
-  const F32 excess = along - clamp_lanes(along, hn::Zero(kF32), length);
-  const F32 lateral = offset.y * direction.x - offset.x * direction.y;
+template <typename Floats>
+HWY_INLINE auto test_capsules(const std::type_identity_t<LaneVector<Floats>>& offset,
+                              const std::type_identity_t<LaneVector<Floats>>& direction, Floats length,
+                              Floats radius) {
+  const Floats along = compute_dot_product(offset, direction);
+  const Floats excess = along - clamp_lanes(along, hn::Zero(hn::DFromV<Floats>()), length);
+  const Floats lateral = offset.y * direction.x - offset.x * direction.y;
   return excess * excess + lateral * lateral <= radius * radius;
 }
 

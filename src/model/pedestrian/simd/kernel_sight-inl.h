@@ -204,17 +204,28 @@ HWY_NOINLINE inline void apply_occluders(Candidates& candidates, size_t first, c
   for (const BoxedBarrier& occluder : occluders) apply_barrier<false>(candidates, first, part, occluder);
 }
 
-/// Hides the candidates from index `first` on from the lanes that are out of range vertically.
-inline void apply_vertical_range(BlockContext& context, size_t first, const Block& block, const Part& part) {
+/// Hides the candidates from index `first` on from the lanes that are out of range vertically. With
+/// `is_level`, there is at least one, and all have the same elevation.
+inline void apply_vertical_range(BlockContext& context, size_t first, const Block& block, const Part& part,
+                                 bool is_level) {
   Candidates& candidates = context.candidates;
-  enable_hidden_lanes(candidates, candidates.count);
-  for (size_t index = first; index < candidates.count; ++index) {
-    if (candidates.hidden_lanes[index] == kPartLanes) continue;
+  const I32 lane_z = load_integers(block.z, part.first_lane);
+  const auto find_distant_lanes = [&](size_t index) HWY_ATTR {
     const I32 z = set_i32(context.grid.get_entity(candidates.slots[index]).position.z);
-    const I32 height = hn::Abs(load_integers(block.z, part.first_lane) - z);
-    candidates.hidden_lanes[index] |=
-        static_cast<int32_t>(get_lane_set(kI32, height > set_i32(kInteractionRangeMm)));
+    return static_cast<int32_t>(get_lane_set(kI32, hn::Abs(lane_z - z) > set_i32(kInteractionRangeMm)));
+  };
+  if (is_level && find_distant_lanes(first) == 0) return;
+  const bool had_hidden_lanes = candidates.has_hidden_lanes;
+  enable_hidden_lanes(candidates, candidates.count);
+  int32_t* const hidden_lanes = candidates.hidden_lanes.data();
+  int32_t all_distant_lanes = 0;
+  for (size_t index = first, count = candidates.count; index < count; ++index) {
+    if (hidden_lanes[index] == kPartLanes) continue;
+    const int32_t distant_lanes = find_distant_lanes(index);
+    hidden_lanes[index] |= distant_lanes;
+    all_distant_lanes |= distant_lanes;
   }
+  candidates.has_hidden_lanes = had_hidden_lanes || all_distant_lanes != 0;
 }
 
 /// Appends the candidates of another surface. A lane sees one only through an opening to that surface.
@@ -237,7 +248,8 @@ HWY_NOINLINE inline void append_joined_candidates(BlockContext& context, const B
   for (const Surroundings::Opening& opening : context.surroundings.get_openings()) {
     if (opening.surface == surface) apply_barrier<true>(candidates, first, part, opening.barrier);
   }
-  apply_vertical_range(context, first, block, part);
+  apply_vertical_range(context, first, block, part,
+                       context.terrain->get_mesh().surfaces[surface].kind == Surface::Kind::kLevel);
   apply_occluders(candidates, first, part,
                   context.surroundings.find_joined_occluders(*context.terrain, surface));
 }
@@ -260,7 +272,7 @@ HWY_INLINE void find_candidates(BlockContext& context, const Block& block, const
   append_candidates(context, part, windows);
   if (block.is_steep || !surroundings.get_other_surfaces().empty() ||
       part.has_any_lane(surroundings.get_occluded_lanes())) {
-    if (block.is_steep) apply_vertical_range(context, 0, block, part);
+    if (block.is_steep) apply_vertical_range(context, 0, block, part, false);
     for (const uint32_t surface : surroundings.get_other_surfaces()) {
       append_joined_candidates(context, block, part, surface);
     }

@@ -24,16 +24,14 @@ struct MixedLanes {
   /// The offset of a neighbour that contributes to no term.
   static constexpr Int16Pair kOutOfRange = make_int16_pair(20000, 20000);
 
-  /// The neighbours of one lane, itself among them, as in Candidates. Each array has room for a further
-  /// vector.
+  /// The neighbours of one lane, itself among them, as in Candidates. Each array has room for the
+  /// vectors that are stored before the count is tested.
   struct alignas(64) Neighbors {
-    using Values = std::array<Int16Pair, kMaxNeighborCount + kMaxLaneCount / 2>;
-    /// From the lane.
-    Values offsets;
-    Values motions;
-    Values bodies;
-    /// Keeps the lanes in different sets of the cache.
-    std::array<Int16Pair, 16> padding;
+    using Values = std::array<Int16Pair, kMaxNeighborCount + 2 * kMaxLaneCount>;
+    /// From the lane. An odd number of cache lines keeps the lanes in different sets of the cache.
+    alignas(64) Values offsets;
+    alignas(64) Values motions;
+    alignas(64) Values bodies;
   };
 
   /// One wall for each of `lanes`, relative to the lane.
@@ -60,16 +58,20 @@ struct MixedLanes {
 
 /// The pedestrians that may enter a mixed block.
 struct ThinMovers {
-  /// Ascending.
+  /// Ascending, and padded for prefetches.
   AlignedVector<int32_t> slots;
-  /// By element of `slots`, and padded for prefetches.
+  /// By element of `slots`; valid up to the distance of the prefetches past `index`.
   std::vector<const CellRecord*> records;
   size_t count = 0;
   /// The next element of `slots`.
   size_t index = 0;
-  /// The row of the last one, and for each row adjacent to it, the slots that may be in range of later ones.
-  const NeighborGrid::Row* row = nullptr;
-  std::array<SlotRange, 3> windows{};
+  /// By slot of the grid: a number for its row in the high bits, plus its column, modulo 2^32. The numbers of
+  /// adjacent rows differ by 1, and those of other consecutive rows by 2.
+  AlignedVector<int32_t> keys;
+  /// The slot of the last mover whose neighbours were found. For the row before its own, its own row and the
+  /// next: the first slot that may be in range of later movers.
+  size_t last_slot = 0;
+  std::array<size_t, 3> first_slots{};
 };
 
 /// Fills the ThinMovers of `call`, whose idle pedestrians have been woken.

@@ -144,6 +144,7 @@ class NeighborGrid {
   std::span<const Row> get_rows() const { return data_.rows; }
   uint32_t get_slot_count() const { return data_.rows.empty() ? 0 : data_.rows.back().end; }
   const int32_t* get_x() const { return data_.x.data(); }
+  const int32_t* get_y() const { return data_.y.data(); }
   Point2 get_position(uint32_t slot) const { return {data_.x[slot], data_.y[slot]}; }
   /// See wrap_position.
   const Int16Pair* get_wrapped_positions() const { return data_.wrapped_positions.data(); }

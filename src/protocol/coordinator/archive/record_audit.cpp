@@ -31,8 +31,10 @@ void merge_ranges(std::vector<Range>& ranges, GetKey get_key) {
   ranges = std::move(merged);
 }
 
-/// The spans that the ticks below `tick_count` need, in order. Fills `audit.layout_nodes`.
-std::vector<RecordSpan> list_needed_spans(const SharedHistory& history, Tick tick_count, Audit& audit) {
+/// The spans that the ticks from `first_tick` and below `tick_count` need, in order. Fills
+/// `audit.layout_nodes`.
+std::vector<RecordSpan> list_needed_spans(const SharedHistory& history, Tick first_tick, Tick tick_count,
+                                          Audit& audit) {
   const Retention& retention = audit.retention;
   std::vector<RecordSpan> spans;
   // Most regions outlast many layouts, so each extends its earliest span so far.
@@ -47,22 +49,24 @@ std::vector<RecordSpan> list_needed_spans(const SharedHistory& history, Tick tic
       spans.push_back(span);
     }
   };
-  visit_layout_ranges(history, tick_count,
-                      [&](const TickRange& range, Generation generation, Layout& layout) {
-                        std::optional<std::pair<NodeId, NodeId>> previous_nodes;
-                        for (const RegionPlacement& region : layout.regions) {
-                          if (const std::pair nodes(region.owner, region.replica);
-                              std::exchange(previous_nodes, nodes) != nodes)
-                            audit.layout_nodes.insert({region.owner, region.replica});
-                        }
-                        for (Tick tick = range.first_tick; tick <= range.last_tick; ++tick) {
-                          if (!retention.has_state(tick)) continue;
-                          const Tick last_tick = tick < retention.thinned_tick_count ? tick : range.last_tick;
-                          for (const RegionPlacement& region : layout.regions)
-                            add_span({generation, region.key, tick, last_tick});
-                          tick = last_tick;
-                        }
-                      });
+  visit_layout_ranges(
+      history, tick_count,
+      [&](const TickRange& range, Generation generation, Layout& layout) {
+        std::optional<std::pair<NodeId, NodeId>> previous_nodes;
+        for (const RegionPlacement& region : layout.regions) {
+          if (const std::pair nodes(region.owner, region.replica);
+              std::exchange(previous_nodes, nodes) != nodes)
+            audit.layout_nodes.insert({region.owner, region.replica});
+        }
+        for (Tick tick = range.first_tick; tick <= range.last_tick; ++tick) {
+          if (!retention.has_state(tick)) continue;
+          const Tick last_tick = tick < retention.thinned_tick_count ? tick : range.last_tick;
+          for (const RegionPlacement& region : layout.regions)
+            add_span({generation, region.key, tick, last_tick});
+          tick = last_tick;
+        }
+      },
+      first_tick);
   merge_ranges(spans, std::mem_fn(&RecordSpan::get_chain_key));
   return spans;
 }
@@ -74,7 +78,7 @@ void visit_span_parts(const RecordSpan& span, const RecordCatalog& catalog, Visi
   for (RecordSpan part = span; part.first_tick <= span.last_tick; part.first_tick = part.last_tick + 1) {
     part.last_tick = span.last_tick;
     std::vector<NodeId> holders;
-    for (const RecordCopy& copy : catalog.find_copies(span.generation, span.region)) {
+    for (const RecordCopy& copy : catalog.find_near_copies(part)) {
       if (copy.span.first_tick > part.first_tick) {
         part.last_tick = std::min(part.last_tick, copy.span.first_tick - 1);
       } else if (copy.span.last_tick >= part.first_tick) {
@@ -116,6 +120,7 @@ class SpanAuditor {
     const Tick record_count = span.last_tick - span.first_tick + 1;
     if (sites.hosts.size() < 2) {
       audit_.under_replicated_count += record_count;
+      audit_.first_unsettled_tick = std::min(audit_.first_unsettled_tick, span.first_tick);
       if (std::ranges::all_of(holders, [this](NodeId holder) { return get_node(holder).is_isolated; }))
         audit_.lost_ticks.push_back({span.first_tick, span.last_tick});
       if (!holders.empty()) add_transfer(span, holders, sites, false);
@@ -267,11 +272,21 @@ Audit audit_records(const SharedHistory& history, Tick tick_count, const Retenti
                     const RecordCatalog& catalog, const AuditInputs& inputs) {
   Audit audit{retention};
   SpanAuditor auditor(inputs, audit);
-  for (const RecordSpan& span : list_needed_spans(history, tick_count, audit))
+  for (const RecordSpan& span : list_needed_spans(history, inputs.first_tick, tick_count, audit))
     visit_span_parts(span, catalog, std::bind_front(&SpanAuditor::audit_span, &auditor));
   merge_ranges(audit.lost_ticks, [](const TickRange&) { return 0; });
   const auto get_chain_key = std::mem_fn(&RecordSpan::get_chain_key);
   for (auto& [link, spans] : audit.transfers) merge_ranges(spans, get_chain_key);
+  const auto add_unsettled_ticks = [&](const auto& span_lists, Tick min_last_tick) {
+    for (const auto& [key, spans] : span_lists) {
+      for (const RecordSpan& span : spans) {
+        if (span.last_tick >= min_last_tick)
+          audit.first_unsettled_tick = std::min(audit.first_unsettled_tick, span.first_tick);
+      }
+    }
+  };
+  add_unsettled_ticks(audit.transfers, 0);
+  add_unsettled_ticks(audit.surplus_copies, inputs.first_removable_tick);
   if (audit.under_replicated_count > 0 || !audit.transfers.empty()) audit.surplus_copies.clear();
   for (auto& [node, spans] : audit.surplus_copies) merge_ranges(spans, get_chain_key);
   return audit;

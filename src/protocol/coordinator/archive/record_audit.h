@@ -46,6 +46,10 @@ struct AuditInputs {
   std::vector<NodeId> targets;
   /// Varies the choice of sources and targets.
   uint64_t seed = 0;
+  /// Earlier ticks are not audited.
+  Tick first_tick = 0;
+  /// The surplus copies of earlier ticks have outlasted a removal, because other records depend on them.
+  Tick first_removable_tick = 0;
   /// The records of this tick need a third host, if a target is on one.
   Tick checkpoint_tick = kNoTick;
   /// Those of this one need count_wide_checkpoint_copies hosts.
@@ -67,6 +71,8 @@ struct Audit {
   std::map<NodeId, Tick> first_pending_ticks;
   /// What each node may remove; empty while any copy is missing.
   std::map<NodeId, std::vector<RecordSpan>> surplus_copies;
+  /// The first tick with a missing or removable copy, or kNoTick.
+  Tick first_unsettled_tick = kNoTick;
   /// The owners and replicas in the layouts of the audited ticks.
   std::set<NodeId> layout_nodes;
   /// Set by the Repairer: every node that serves reads has listed its records, and none was removing any.

@@ -17,6 +17,36 @@ RecordCatalog::RecordCatalog(const std::map<NodeId, std::vector<RecordSpan>>& in
     for (const RecordSpan& span : spans) copies_.push_back({span, node});
   }
   std::ranges::sort(copies_);
+  compute_max_last_ticks();
+}
+
+RecordCatalog::RecordCatalog(const RecordCatalog& earlier, Tick first_tick, const RecordCatalog& later) {
+  copies_.reserve(earlier.copies_.size() + later.copies_.size());
+  const auto get_start = [](const RecordCopy& copy) {
+    return std::pair(copy.span.get_chain_key(), copy.span.first_tick);
+  };
+  auto next = later.copies_.begin();
+  for (RecordCopy copy : earlier.copies_) {
+    if (copy.span.first_tick >= first_tick) continue;
+    bool is_superseded = false;
+    for (; next != later.copies_.end() && get_start(*next) < get_start(copy); ++next)
+      copies_.push_back(*next);
+    for (auto other = next; other != later.copies_.end() && get_start(*other) == get_start(copy); ++other)
+      is_superseded |= other->node == copy.node;
+    copy.span.last_tick = std::min(copy.span.last_tick, first_tick - 1);
+    if (!is_superseded) copies_.push_back(copy);
+  }
+  copies_.insert(copies_.end(), next, later.copies_.end());
+  compute_max_last_ticks();
+}
+
+void RecordCatalog::compute_max_last_ticks() {
+  for (const RecordCopy* previous = nullptr; RecordCopy & copy : copies_) {
+    const bool is_same_chain =
+        previous != nullptr && previous->span.get_chain_key() == copy.span.get_chain_key();
+    copy.max_last_tick = std::max(copy.span.last_tick, is_same_chain ? previous->max_last_tick : 0);
+    previous = &copy;
+  }
 }
 
 std::span<const RecordCopy> RecordCatalog::find_copies(Generation generation, uint64_t region) const {
@@ -24,13 +54,24 @@ std::span<const RecordCopy> RecordCatalog::find_copies(Generation generation, ui
                                   [](const RecordCopy& copy) { return copy.span.get_chain_key(); });
 }
 
+std::span<const RecordCopy> RecordCatalog::find_near_copies(const RecordSpan& span) const {
+  const auto first = std::ranges::lower_bound(
+      copies_, std::tuple(span.generation, span.region, span.first_tick), {}, [](const RecordCopy& copy) {
+        return std::tuple(copy.span.generation, copy.span.region, copy.max_last_tick);
+      });
+  return {first, std::find_if(first, copies_.end(), [&](const RecordCopy& copy) {
+            return copy.span.get_chain_key() != span.get_chain_key() || copy.span.first_tick > span.last_tick;
+          })};
+}
+
 std::vector<NodeId> RecordCatalog::find_holders(Generation generation, Tick tick,
                                                 const RegionPlacement& region) const {
   std::vector<NodeId> holders;
-  for (const RecordCopy& copy : find_copies(generation, region.key)) {
+  for (const RecordCopy& copy : find_near_copies({generation, region.key, tick, tick})) {
     if (copy.span.first_tick <= tick && tick <= copy.span.last_tick) holders.push_back(copy.node);
   }
   std::ranges::sort(holders);
+  holders.erase(std::ranges::unique(holders).begin(), holders.end());
   order_holders(holders, region);
   return holders;
 }

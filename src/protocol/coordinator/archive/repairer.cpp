@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "partition/failure_domains.h"
+#include "storage/chain.h"
 
 namespace throng {
 namespace {
@@ -35,6 +36,7 @@ Repairer::Repairer(Environment& environment, const NodeClient& node_client, wire
 }
 
 void Repairer::request_audit() {
+  settled_tick_count_ = first_removable_tick_ = 0;
   schedule_round(kAuditDelay);
 }
 
@@ -48,6 +50,11 @@ void Repairer::report_missing_record(NodeId node, Generation generation, Tick ti
 }
 
 uint64_t Repairer::request_prompt_audit() {
+  settled_tick_count_ = first_removable_tick_ = 0;
+  return request_incremental_audit();
+}
+
+uint64_t Repairer::request_incremental_audit() {
   schedule_round(0s);
   return audit_number_ + (is_auditing_ ? 2 : 1);
 }
@@ -57,7 +64,7 @@ void Repairer::set_checkpoint_tick(Tick tick) {
   // Its copies may have been made on nodes that have left since.
   const uint64_t version = node_client_.get_membership().get_version();
   if (std::exchange(checkpoint_membership_version_, version) != version) request_audit();
-  if (std::exchange(has_checkpoint_damage_, false)) schedule_round(0s);
+  if (std::exchange(has_checkpoint_damage_, false)) request_prompt_audit();
 }
 
 void Repairer::schedule_round(Duration delay) {
@@ -75,14 +82,29 @@ void Repairer::start_round_if_due() {
   round_time_.reset();
   is_auditing_ = true;
   if (ancestor_repair_ == AncestorRepair::kEnded) ancestor_repair_ = AncestorRepair::kScanned;
+  if (!covers_recomputed_ticks()) settled_tick_count_ = first_removable_tick_ = 0;
   recomputed_batch_count_ = committer_.get_recomputed_batch_count();
+  const Tick tick = std::min({std::exchange(settled_tick_count_, kNoTick), checkpoint_tick_,
+                              get_wide_checkpoint_tick(committer_.get_durable_tick_count())});
+  // A copy includes the earlier ticks of its chain.
+  start_round(tick - std::min(tick, kSnapshotIntervalTicks));
+}
+
+void Repairer::start_round(Tick first_tick) {
   // The records of these ticks were durable before any node lists its inventory.
   const Tick tick_count = committer_.get_durable_tick_count();
-  scan_nodes(node_client_, scheduler_, request_, nullptr,
-             [this, tick_count, checkpoint_tick = checkpoint_tick_](TaskResult<InventoryScan>& scan) {
-               if (scan.value.catalog) catalog_ = scan.value.catalog;
-               audit_catalog(tick_count, checkpoint_tick, scan.value);
-             });
+  wire::InventoryRequest request = request_;
+  request.set_first_tick(first_tick);
+  scan_nodes(
+      node_client_, scheduler_, request, nullptr,
+      [this, first_tick, tick_count, checkpoint_tick = checkpoint_tick_](TaskResult<InventoryScan>& result) {
+        const InventoryScan& scan = result.value;
+        // The settled ticks may depend on a node whose failure is not detected yet.
+        if (std::exchange(scanned_incarnations_, scan.incarnations) != scan.incarnations && first_tick > 0)
+          return start_round(0);
+        if (scan.catalog && first_tick == 0) catalog_ = scan.catalog;
+        audit_catalog(first_tick, tick_count, checkpoint_tick, scan);
+      });
 }
 
 Tick Repairer::get_wide_checkpoint_tick(Tick tick_count) const {
@@ -122,8 +144,11 @@ AuditInputs Repairer::make_audit_inputs(const InventoryScan& scan) const {
   return inputs;
 }
 
-void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan) {
+void Repairer::audit_catalog(Tick first_tick, Tick tick_count, Tick checkpoint_tick,
+                             const InventoryScan& scan) {
   AuditInputs inputs = make_audit_inputs(scan);
+  inputs.first_tick = first_tick;
+  inputs.first_removable_tick = first_removable_tick_;
   const bool awaits_reference =
       shared_ticks_.needs_references && std::ranges::any_of(scan.unreferenced_nodes, [this](NodeId node) {
         return node_client_.get_membership().find_member(node)->can_store();
@@ -133,22 +158,35 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick, const Invent
     inputs.wide_checkpoint_tick = get_wide_checkpoint_tick(tick_count);
   }
   const bool is_complete = scan.catalog && scan.is_complete && !scan.has_pending_removal;
-  if (!is_complete) request_audit();
+  if (!scan.catalog || !scan.is_complete) request_audit();
+  if (!is_complete) schedule_round(kAuditDelay);
+  // The checkpoints' copies become surplus later.
+  settled_tick_count_ = std::min({settled_tick_count_, is_complete ? tick_count : first_tick,
+                                  inputs.checkpoint_tick, inputs.wide_checkpoint_tick});
   scheduler_.run_task(
       Executor::kRead,
       [history = committer_.get_shared_history(), tick_count,
-       retention = committer_.get_history().get_retention(), catalog = catalog_, inputs = std::move(inputs)] {
-        return audit_records(*history, tick_count, retention, *catalog, inputs);
+       retention = committer_.get_history().get_retention(), catalog = catalog_,
+       later_catalog = first_tick > 0 ? scan.catalog : nullptr, inputs = std::move(inputs)] {
+        return std::pair(
+            audit_records(*history, tick_count, retention, later_catalog ? *later_catalog : *catalog, inputs),
+            later_catalog ? std::make_shared<const RecordCatalog>(*catalog, inputs.first_tick, *later_catalog)
+                          : catalog);
       },
       [this, has_targets = !node_client_.get_membership().list_placement_nodes().empty(), awaits_reference,
-       is_complete, checksums = scan.reference_checksums](TaskResult<Audit>& result) {
+       is_complete, first_tick, checksums = scan.reference_checksums](auto& result) {
+        auto& [audit, catalog] = result.value;
         if (!result.error.empty()) {
           spdlog::error("cannot audit run {:016x}: {}", request_.lineage(0), result.error);
           request_audit();
-          result.value.under_replicated_count = 1;
+          audit.under_replicated_count = 1;
         }
         is_auditing_ = false;
-        audit_ = std::move(result.value);
+        if (catalog) catalog_ = std::move(catalog);
+        if (first_tick > 0) audit.layout_nodes.merge(audit_.layout_nodes);
+        const Tick listed_tick_count = settled_tick_count_;
+        settled_tick_count_ = std::min(settled_tick_count_, audit.first_unsettled_tick);
+        audit_ = std::move(audit);
         audit_.is_complete = is_complete && result.error.empty();
         ++audit_number_;
         if (awaits_reference && audit_.under_replicated_count > 0) request_audit();
@@ -158,7 +196,7 @@ void Repairer::audit_catalog(Tick tick_count, Tick checkpoint_tick, const Invent
                                                : std::optional(loss_time_.value_or(scheduler_.get_time()));
         if (loss_time_) watch_recomputation(audit_number_);
         start_transfers();
-        remove_surplus_copies(checksums);
+        remove_surplus_copies(checksums, listed_tick_count);
         start_round_if_due();
       });
 }
@@ -181,7 +219,7 @@ void Repairer::await_ancestor_repair(uint64_t audit_number) {
          !ancestor->transfer_sources_.empty() || ancestor->ancestor_repair_ != AncestorRepair::kNotRequested))
       return await_ancestor_repair(audit_number);
     ancestor_repair_ = AncestorRepair::kEnded;
-    schedule_round(0s);
+    request_prompt_audit();
   });
 }
 
@@ -263,7 +301,7 @@ void Repairer::finish_transfer(NodeId source) {
   scheduler_.start_timer(kAuditDelay, [this] { schedule_round(0s); });
 }
 
-void Repairer::remove_surplus_copies(const std::map<NodeId, uint64_t>& reference_checksums) {
+void Repairer::remove_surplus_copies(const std::map<NodeId, uint64_t>& reference_checksums, Tick tick_count) {
   if (audit_.surplus_copies.empty()) return surplus_time_.reset();
   if (is_removing_) return;
   if (!surplus_time_) {
@@ -275,6 +313,7 @@ void Repairer::remove_surplus_copies(const std::map<NodeId, uint64_t>& reference
   if (scheduler_.get_time() < *surplus_time_ + kSurplusDelay || !audit_.is_complete) return;
   surplus_time_.reset();
   is_removing_ = true;
+  first_removable_tick_ = tick_count;
   const auto barrier = std::make_shared<CompletionBarrier>([this] { is_removing_ = false; });
   for (const auto& [node, spans] : audit_.surplus_copies) {
     wire::Envelope envelope;
@@ -286,8 +325,10 @@ void Repairer::remove_surplus_copies(const std::map<NodeId, uint64_t>& reference
     // On the channel of the inventories, so that a later one reflects the request.
     node_client_.start_call(node, Channel::kControl, std::move(envelope), nullptr, timing::kCopyTimeout,
                             scheduler_.guard_callback([this, barrier](const Reply& reply) {
-                              if (reply.is_failed())
+                              if (reply.is_failed()) {
                                 spdlog::info("surplus copies remain: {}", reply.response.error());
+                                first_removable_tick_ = 0;
+                              }
                               // Reads follow the catalog.
                               if (reply.response.has_removed_records()) schedule_round(kNextRoundDelay);
                               barrier->finish_operation();

@@ -9,6 +9,7 @@ namespace throng {
 /// Restores two copies of every record of a run in the background, and finds the ticks that have none. Each
 /// round scans the nodes, audits the result and makes the missing copies; rounds repeat until one has
 /// nothing to do. It also copies the wide checkpoint, and removes the copies that have become surplus.
+/// A round omits the **settled** ticks: the first ones, in which the previous audit found nothing to do.
 class Repairer {
  public:
   /// What a fork shares with its ancestors.
@@ -28,12 +29,14 @@ class Repairer {
            const Committer& committer, std::shared_ptr<const RecordCatalog> catalog, SharedTicks shared_ticks,
            Tick wide_checkpoint_interval_ticks);
 
-  /// Schedules a round, after a delay in which a recovery or a restart can finish.
+  /// Schedules a round of all ticks, after a delay in which a recovery or a restart can finish.
   void request_audit();
   /// Requests an audit, unless the last one has found `tick` lost and the record absent from `node`.
   void report_missing_record(NodeId node, Generation generation, Tick tick, uint64_t region);
-  /// Schedules a round without delay, and returns the number of its audit.
+  /// Schedules a round of all ticks without delay, and returns the number of its audit.
   uint64_t request_prompt_audit();
+  /// The same, but the round omits the settled ticks.
+  uint64_t request_incremental_audit();
 
   /// Repair keeps the last complete checkpoint on three hosts, until the run is finished.
   void set_checkpoint_tick(Tick tick);
@@ -76,10 +79,12 @@ class Repairer {
 
   void schedule_round(Duration delay);
   void start_round_if_due();
+  /// Scans the nodes, and audits the ticks from `first_tick`.
+  void start_round(Tick first_tick);
   /// The last one below `tick_count`, or kNoTick.
   Tick get_wide_checkpoint_tick(Tick tick_count) const;
   AuditInputs make_audit_inputs(const InventoryScan& scan) const;
-  void audit_catalog(Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan);
+  void audit_catalog(Tick first_tick, Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan);
   /// Schedules a round once ticks are recomputed, unless another audit than `audit_number` has completed.
   void watch_recomputation(uint64_t audit_number);
   bool is_leaving(NodeId node) const { return node_client_.get_membership().find_member(node)->is_leaving; }
@@ -89,8 +94,9 @@ class Repairer {
   void record_transfer_failure(NodeId source, NodeId target);
   void finish_transfer(NodeId source);
   void await_ancestor_repair(uint64_t audit_number);
-  /// Has the audit's surplus copies removed, if audits have found some for long enough.
-  void remove_surplus_copies(const std::map<NodeId, uint64_t>& reference_checksums);
+  /// Has the audit's surplus copies removed, if audits have found some for long enough. It has listed all
+  /// those below `tick_count`.
+  void remove_surplus_copies(const std::map<NodeId, uint64_t>& reference_checksums, Tick tick_count);
 
   Environment& environment_;
   const NodeClient& node_client_;
@@ -105,6 +111,12 @@ class Repairer {
   Tick checkpoint_tick_ = kNoTick;
   uint64_t checkpoint_membership_version_;
   bool has_checkpoint_damage_ = false;
+  /// For the next round. A request for all ticks resets it, also during a round.
+  Tick settled_tick_count_ = 0;
+  /// As in AuditInputs.
+  Tick first_removable_tick_ = 0;
+  /// InventoryScan::incarnations of the last round.
+  std::map<NodeId, int64_t> scanned_incarnations_;
   Audit audit_;
   uint64_t audit_number_ = 0;
   /// Committer::get_recomputed_batch_count at the start of the last round.

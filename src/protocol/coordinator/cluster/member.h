@@ -43,6 +43,16 @@ struct FailureRecord {
   Time expiry{};
 };
 
+/// The state of update_contention for one node.
+struct ContentionState {
+  bool is_contended = false;
+  /// Of the latest period as a contended node, and the number of recent ones.
+  Time min_end_time{};
+  int period_count = 0;
+  /// Until then it is contended for its slow link, whatever its steal time.
+  std::optional<Time> slow_link_end_time;
+};
+
 /// What a coordinator knows of a node.
 struct Member {
   NodeId id{};
@@ -96,6 +106,7 @@ struct Member {
   bool has_slow_reads = false;
   uint64_t available_disk_bytes = 0;
   uint32_t connection_loss_count = 0;
+  double steal_fraction = 0;
   double cpu_seconds = 0;
   /// Over all of its incarnations, since it registered.
   double total_cpu_seconds = 0;
@@ -106,6 +117,7 @@ struct Member {
 
   PingState ping;
   FailureRecord failures;
+  ContentionState contention;
 
   bool is_quarantined() const { return !faults.empty(); }
   bool is_disk_hung() const { return disk_stall > timing::kHungWriteTime; }

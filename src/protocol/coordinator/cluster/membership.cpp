@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/coordinator/cluster/contention_policy.h"
+
 namespace throng {
 namespace {
 
@@ -210,6 +212,7 @@ void Membership::update_member(Member& member, const wire::Heartbeat& heartbeat)
   member.is_compute_hung = heartbeat.is_compute_hung();
   member.has_slow_reads = heartbeat.has_slow_reads();
   if (!member.has_slow_reads) end_fault(member, FaultKind::kSlowReads);
+  member.steal_fraction = std::min(heartbeat.steal_per_mille(), 1000U) / 1000.0;
   member.available_disk_bytes = heartbeat.available_disk_bytes();
   const Time now = environment_.get_time();
   const auto parse_delay = [](int64_t delay_us) {
@@ -258,6 +261,7 @@ void Membership::check_members() {
   }
   if (term_ == 0) return;
   exclusions_.remove_expired_exclusions(now);
+  update_contention(members_, now);
   for (const NodeId node : detector_.advance_time(elapsed)) handle_timeout(members_.at(node));
   for (const Quarantine& quarantine : quarantines_.advance_time(elapsed, now)) quarantine_node(quarantine);
   if (std::vector<NodeLink> links = links_.check_links(now); !links.empty())
@@ -421,6 +425,10 @@ void Membership::report_link_reset(const NodeLink& link) {
   if (quarantines_.record_link_reset(link, environment_.get_time())) quarantine_link_ends({link});
 }
 
+bool Membership::report_slow_link(const Quarantine& quarantine) {
+  return record_slow_link(members_.at(quarantine.node), quarantine.reason, environment_.get_time());
+}
+
 void Membership::report_failed_call(const NodeLink& link) {
   links_.suspect_link(link, false);
   record_change();
@@ -454,7 +462,7 @@ std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bo
     std::vector<PlannerNode> nodes;
     for (const auto& [id, member] : members_) {
       if (member.can_store() && (includes_draining || !member.is_draining) && (!filter || filter(id))) {
-        nodes.push_back({id, member.host, member.thread_count, member.zone});
+        nodes.push_back({id, member.host, member.thread_count, member.zone, member.contention.is_contended});
       }
     }
     if (std::ranges::any_of(nodes, [&](const PlannerNode& node) { return node.host != nodes[0].host; }))

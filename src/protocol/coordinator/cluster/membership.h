@@ -48,6 +48,8 @@ class Membership {
   void quarantine_link_ends(std::vector<NodeLink> links);
   /// Tolerates a reset of the link, but not a second one soon after.
   void report_link_reset(const NodeLink& link);
+  /// Has the next map omit the node, instead of `quarantine`. Returns false if the node needs the quarantine.
+  bool report_slow_link(const Quarantine& quarantine);
   /// Probes the link, and quarantines one end if it fails.
   void verify_link(const NodeLink& link) { links_.suspect_link(link, true); }
   /// Notes that a call on the link has failed, until a probe of it succeeds.

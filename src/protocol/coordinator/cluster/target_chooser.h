@@ -73,15 +73,17 @@ class TargetChooser {
   }
 
   /// With these, what `holders` hold outlasts the loss of any two hosts or zones, and of ten nodes or hosts
-  /// with consecutive IDs, as far as the nodes allow. `seed` varies the choice.
-  std::vector<NodeId> choose_targets(std::span<const NodeId> holders, uint64_t seed) const {
+  /// with consecutive IDs, as far as the nodes allow. `seed` varies the choice. One of `avoided_nodes` is
+  /// chosen only if it spreads the copies further than every other node.
+  std::vector<NodeId> choose_targets(std::span<const NodeId> holders, uint64_t seed,
+                                     const std::set<NodeId>& avoided_nodes = {}) const {
     std::vector<Site> chosen;
     for (const NodeId holder : holders) {
       const auto site = std::ranges::find(sites_, holder, &Site::node);
       if (site != sites_.end()) chosen.push_back(*site);
     }
     std::vector<NodeId> targets;
-    while (const std::optional<Site> site = find_best_site(chosen, seed)) {
+    while (const std::optional<Site> site = find_best_site(chosen, seed, avoided_nodes)) {
       chosen.push_back(*site);
       targets.push_back(site->node);
     }
@@ -104,15 +106,19 @@ class TargetChooser {
   }
 
   /// Absent if none spreads `chosen` further.
-  std::optional<Site> find_best_site(std::vector<Site> chosen, uint64_t seed) const {
+  std::optional<Site> find_best_site(std::vector<Site> chosen, uint64_t seed,
+                                     const std::set<NodeId>& avoided_nodes) const {
     std::optional<Site> best;
     uint32_t best_spread = measure_.measure_spread(chosen);
     chosen.emplace_back();
-    for (size_t offset = 0; offset < sites_.size() && best_spread < measure_.get_max_spread(); ++offset) {
-      chosen.back() = sites_[(seed % sites_.size() + offset) % sites_.size()];
-      if (const uint32_t spread = measure_.measure_spread(chosen); spread > best_spread) {
-        best = chosen.back();
-        best_spread = spread;
+    for (const bool is_avoided : {false, true}) {
+      for (size_t offset = 0; offset < sites_.size() && best_spread < measure_.get_max_spread(); ++offset) {
+        chosen.back() = sites_[(seed % sites_.size() + offset) % sites_.size()];
+        if (avoided_nodes.contains(chosen.back().node) != is_avoided) continue;
+        if (const uint32_t spread = measure_.measure_spread(chosen); spread > best_spread) {
+          best = chosen.back();
+          best_spread = spread;
+        }
       }
     }
     return best;

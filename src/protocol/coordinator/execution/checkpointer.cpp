@@ -94,9 +94,12 @@ void Checkpointer::start_attempt(int attempt) {
   scheduler_->start_timer(kFirstAttemptDuration * (1 << std::min(attempt, kMaxDoublingCount)),
                           [this, attempt] { start_attempt(attempt + 1); });
   const TargetChooser chooser(node_client_.get_membership().list_placement_nodes());
-  for (const auto& [holders, spans] : pending_spans_)
+  if (attempt == 0) pending_targets_.clear();
+  for (const auto& [holders, spans] : pending_spans_) {
     request_copies(holders, holders.at(attempt % 2),
-                   chooser.choose_targets(holders, environment_.generate_random()), attempt >= kLateAttempt);
+                   chooser.choose_targets(holders, environment_.generate_random(), pending_targets_[holders]),
+                   attempt >= kLateAttempt);
+  }
 }
 
 void Checkpointer::request_copies(const Holders& holders, NodeId source, std::span<const NodeId> targets,
@@ -110,14 +113,17 @@ void Checkpointer::request_copies(const Holders& holders, NodeId source, std::sp
     if (is_late) node_client_.edit_membership().verify_link({source, target});
     request.set_target(node_client_.get_address(target));
     request.set_target_node(target);
+    pending_targets_[holders].insert(target);
     barrier->add_operation();
     node_client_.start_call(source, Channel::kBulk, envelope, nullptr, timing::kCopyTimeout,
-                            scheduler_->guard_callback([this, barrier](const Reply& reply) {
+                            scheduler_->guard_callback([this, barrier, holders, target](const Reply& reply) {
                               // Repair then takes the omitted records from the other holder, or finds them
                               // lost.
                               if (reply.response.damaged_record_count() > 0)
                                 archive_.get_repairer().report_checkpoint_damage();
-                              if (!reply.is_failed()) barrier->finish_operation();
+                              if (reply.is_failed()) return;
+                              pending_targets_[holders].erase(target);
+                              barrier->finish_operation();
                             }));
   }
   scheduler_->defer_call([barrier] { barrier->finish_operation(); });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "protocol/coordinator/archive/run_archive.h"
 
@@ -56,6 +57,8 @@ class Checkpointer {
   bool is_abandoned_ = false;
   Tick pending_tick_ = 0;
   std::map<Holders, wire::Spans> pending_spans_;
+  /// The targets whose copy of this checkpoint is unanswered or has failed. Later attempts avoid them.
+  std::map<Holders, std::set<NodeId>> pending_targets_;
   /// Guards the calls of the checkpoint in progress; null without one.
   std::unique_ptr<Scheduler> scheduler_;
 };

@@ -53,7 +53,8 @@ std::map<NodeId, uint64_t> CrashGuard::take_halting_crashes() {
   std::map<NodeId, uint64_t> crashes;
   std::map<NodeId, uint64_t> needed_crashes;
   std::set<std::string_view> surviving_hosts;
-  for (const auto& [id, participant] : std::exchange(participants_, {})) {
+  const auto participants = std::exchange(participants_, {});
+  for (const auto& [id, participant] : participants) {
     const Member& member = *membership_.find_member(id);
     if (member.crash_count != participant.crash_count) {
       crashed_nodes_.insert(id);
@@ -62,7 +63,11 @@ std::map<NodeId, uint64_t> CrashGuard::take_halting_crashes() {
     }
     if (!crashed_nodes_.contains(id)) surviving_hosts.insert(member.host);
   }
-  return surviving_hosts.size() < 2 ? crashes : needed_crashes;
+  if (surviving_hosts.size() >= 2) crashes = std::move(needed_crashes);
+  if (crashes.empty()) return crashes;
+  for (const auto& [id, participant] : participants)
+    rounds_.crash_counts.try_emplace(id, participant.crash_count);
+  return crashes;
 }
 
 void CrashGuard::record_crash(NodeId node, uint64_t process_id) {
@@ -98,7 +103,11 @@ std::set<NodeId> CrashGuard::list_crashed_nodes() const {
 }
 
 void CrashGuard::exclude_crashed_nodes() {
-  const std::set<NodeId> nodes = list_crashed_nodes();
+  std::set<NodeId> nodes = list_crashed_nodes();
+  // The first crash ends an attempt, so that those just after it are in no round.
+  for (const auto& [node, crash_count] : rounds_.crash_counts) {
+    if (membership_.find_member(node)->crash_count != crash_count) nodes.insert(node);
+  }
   if (membership_.list_run_nodes(run_, [&](NodeId node) { return !nodes.contains(node); }).empty()) return;
   for (const NodeId node : nodes) {
     const Member& member = *membership_.find_member(node);

@@ -35,6 +35,8 @@ class CrashGuard {
   /// The crashes since the run last made progress.
   struct CrashRounds {
     std::vector<CrashRound> entries;
+    /// Of each participant of these attempts, before the first in which it took part.
+    std::map<NodeId, uint64_t> crash_counts;
     /// At the first crash and at the last.
     Tick first_tick_count = 0;
     Tick last_tick_count = 0;

@@ -43,6 +43,7 @@ class RefillPlanner {
     request.set_first_stored_tick(refill_block.first_stored_tick);
     std::vector<Phase> phases = list_phases(block);
     for (const Phase& phase : phases) find_lost_regions(phase, refill_block.has_all_regions);
+    check_chain_starts(phases, refill_block.first_stored_tick);
     if (block.first_tick > 0)
       add_phase(list_phases({block.first_tick - 1, block.first_tick - 1}).front(), false);
     for (const Phase& phase : phases) add_phase(phase, true);
@@ -73,7 +74,8 @@ class RefillPlanner {
   /// The reachable copy of the record that reaches furthest; null without one.
   const RecordCopy* find_copy(const RegionId& region, Tick tick) const {
     const RecordCopy* best = nullptr;
-    for (const RecordCopy& copy : inputs_.catalog->find_copies(region.first, region.second)) {
+    for (const RecordCopy& copy :
+         inputs_.catalog->find_near_copies({region.first, region.second, tick, tick})) {
       if (copy.span.first_tick <= tick && tick <= copy.span.last_tick &&
           inputs_.addresses.contains(copy.node) &&
           (best == nullptr || copy.span.last_tick > best->span.last_tick))
@@ -100,6 +102,24 @@ class RefillPlanner {
       const RegionId id(phase.generation, region.key);
       if ((includes_all || !cover_ticks(id, phase.ticks)) && lost_regions_.insert(id).second)
         source_boxes_.push_back(get_source_box(*inputs_.model, region.box));
+    }
+  }
+
+  /// The entity order of a refilled delta depends on the tick of its chain's snapshot, and stores combine the
+  /// records of all refills. So that tick must not change, as it would if a later generation has replaced the
+  /// first ticks of the chain.
+  void check_chain_starts(std::span<const Phase> phases, Tick first_stored_tick) const {
+    for (size_t index = 1; index < phases.size(); ++index) {
+      const Phase& phase = phases[index];
+      const auto is_lost = [&](const RegionPlacement& region) {
+        return lost_regions_.contains({phase.generation, region.key});
+      };
+      if (phase.ticks.first_tick > first_stored_tick && phases[index - 1].generation > phase.generation &&
+          std::ranges::any_of(phase.layout.regions, is_lost)) {
+        throw UnavailableError(
+            "tick {} follows a recomputed tick of its block, so a generation recomputes it",
+            phase.ticks.first_tick);
+      }
     }
   }
 

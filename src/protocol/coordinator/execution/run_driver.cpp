@@ -168,7 +168,7 @@ void RunDriver::choose_goal() {
   if (!final_audit_number_) {
     // Only a run without any failure or repair is known to be complete.
     const bool is_complete = repairer.is_current() && repairer.get_audit_number() == 0;
-    final_audit_number_ = is_complete ? 0 : repairer.request_prompt_audit();
+    final_audit_number_ = is_complete ? 0 : repairer.request_incremental_audit();
   }
   if (repairer.get_audit_number() < *final_audit_number_) return;
   const std::vector<TickRange>& lost_ticks = repairer.get_audit().lost_ticks;

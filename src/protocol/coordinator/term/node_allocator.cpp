@@ -1,6 +1,7 @@
 #include "protocol/coordinator/term/node_allocator.h"
 
 #include <algorithm>
+#include <cmath>
 #include <deque>
 #include <tuple>
 
@@ -22,6 +23,11 @@ constexpr size_t kNodesPerRecomputation = 16;
 /// factor.
 constexpr Duration kFirstTimeSlice = std::chrono::seconds(2);
 constexpr int kTimeSliceGrowth = 4;
+/// The runs of a group end together if they keep pace, so the share of a later one grows in up to so many
+/// steps.
+constexpr Tick kLagStepTicks = 1000;
+constexpr Tick kMaxLagStepCount = 6;
+constexpr double kWeightPerLagStep = 0.25;
 
 /// One admitted run, while nodes are being moved.
 struct Share {
@@ -31,6 +37,8 @@ struct Share {
   /// The nodes that its memory needs, and those that make it fastest.
   size_t min_count = 0;
   size_t desired_count = 0;
+  /// Its part of the nodes, relative to the mean run of its group.
+  double weight = 1;
   size_t target_count = 0;
   size_t node_count = 0;
   /// Without zeros.
@@ -146,14 +154,31 @@ size_t count_admitted_shares(const std::deque<Share>& shares, std::span<const Pl
   return max_count;
 }
 
-/// Rank by rank, equal shares up to what each run can use. The rest goes to the first rank's runs with the
+/// Keeps the mean weight of each group at 1. The time of a tick falls ever less with further nodes, so the
+/// sum for a group is least with shares in proportion to the square roots of the agent counts.
+void normalize_weights(std::deque<Share>& shares) {
+  std::map<std::pair<int64_t, std::string_view>, std::vector<Share*>> groups;
+  for (Share& share : shares) {
+    share.weight *= std::sqrt(static_cast<double>(share.agent_count + kMinAgentsPerThread));
+    groups[{share.rank, share.demand->group}].push_back(&share);
+  }
+  for (const auto& [key, members] : groups) {
+    double sum = 0;
+    for (const Share* const share : members) sum += share->weight;
+    for (Share* const share : members)
+      share->weight = share->weight * static_cast<double>(members.size()) / sum;
+  }
+}
+
+/// Rank by rank, weighted shares up to what each run can use. The rest goes to the first rank's runs with the
 /// most agents per node.
 void choose_targets(std::deque<Share>& shares, size_t node_count) {
   const auto get_rank = [&](const Share& share) {
     const bool is_saturated = share.target_count >= share.desired_count;
     const double nodes_per_agent = 1.0 * share.target_count / (share.agent_count + kMinAgentsPerThread);
-    return std::tuple(share.target_count >= share.min_count, is_saturated, share.rank,
-                      is_saturated ? nodes_per_agent : static_cast<double>(share.target_count));
+    return std::tuple(
+        share.target_count >= share.min_count, is_saturated, share.rank,
+        is_saturated ? nodes_per_agent : static_cast<double>(share.target_count) / share.weight);
   };
   for (Share& share : shares) share.target_count = 2;
   for (size_t count = 2 * shares.size(); count < node_count; ++count)
@@ -212,11 +237,19 @@ void NodeAllocator::record_service(std::span<const RunDemand> demands, Duration 
 std::vector<NodeAllocator::Request> NodeAllocator::list_requests(std::span<const RunDemand> demands) const {
   std::map<RunId, uint64_t> previous_counts;
   for (const Request& request : requests_) previous_counts[request.run] = request.agent_count;
+  std::map<std::string_view, Tick> first_tick_counts;
+  for (const RunDemand& demand : demands) {
+    Tick& tick_count = first_tick_counts[demand.group];
+    if (!demand.is_recomputation) tick_count = std::max(tick_count, demand.committed_tick_count);
+  }
   std::vector<Request> requests;
   for (const RunDemand& demand : demands) {
     Request& request = requests.emplace_back(
         Request{demand.run, demand.is_recomputation ? 1 : -int64_t{demand.priority}, 0,
                 previous_counts[demand.run], demand.useful_node_count, demand.excluded_nodes});
+    const Tick first_tick_count = std::max(first_tick_counts.at(demand.group), demand.committed_tick_count);
+    request.lag_step_count =
+        std::min((first_tick_count - demand.committed_tick_count) / kLagStepTicks, kMaxLagStepCount);
     for (Duration slice = kFirstTimeSlice; slice <= service_times_.at(demand.group);
          slice *= kTimeSliceGrowth)
       ++request.time_slice;
@@ -262,8 +295,8 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
     const size_t desired_count =
         useful_count != 0 ? std::max<size_t>(useful_count, 2) + 1 + useful_count / kSpareNodeDivisor
                           : count_needed_nodes(request.agent_count, kMinAgentsPerThread, threads_per_node);
-    shares.push_back(
-        {&demands[index], request.rank, request.agent_count, min_count, std::max(min_count, desired_count)});
+    shares.push_back({&demands[index], request.rank, request.agent_count, min_count,
+                      std::max(min_count, desired_count), 1 + kWeightPerLagStep * request.lag_step_count});
   }
   shares.resize(count_admitted_shares(shares, nodes_));
 
@@ -283,6 +316,7 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
   if (shares.empty()) return;
   allocation_[shares.front().demand->run] = {};
   if (nodes_.empty()) return;
+  normalize_weights(shares);
   choose_targets(shares, nodes_.size());
   fill_shares(shares, pool);
   // A share that found free nodes on only one host has left them to the others, which can now spare other

@@ -29,6 +29,7 @@ struct RunDemand {
   bool is_recomputation = false;
   /// It gets none of these.
   std::set<NodeId> excluded_nodes;
+  Tick committed_tick_count = 0;
 };
 
 /// Divides the nodes among the runs (docs/protocol.md#concurrent-runs). Any allocation is correct, so it may
@@ -55,6 +56,8 @@ class NodeAllocator {
     uint64_t agent_count = 0;
     size_t useful_node_count = 0;
     std::set<NodeId> excluded_nodes;
+    /// In steps, how far it is behind the first run of its group.
+    Tick lag_step_count = 0;
 
     bool operator==(const Request&) const = default;
   };

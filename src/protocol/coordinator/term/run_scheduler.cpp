@@ -63,6 +63,7 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
       if (const size_t count = controller->get_balance().useful_node_count; count != 0)
         scheduled.demand.useful_node_count = count;
     }
+    scheduled.demand.committed_tick_count = archive->get_committer().get_durable_tick_count();
     scheduled.demand.is_recomputation = get_run_state(archive->get_entry()) > RunState::kRunning;
     if (scheduled.driver ? !scheduled.driver->needs_nodes() : awaits_registrations(*archive)) continue;
     scheduled.demand.excluded_nodes.clear();

@@ -1,7 +1,6 @@
 #include "protocol/node/execution/stepper.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "partition/peers.h"
 
@@ -17,44 +16,15 @@ bool owns_region(const RegionMap& map, NodeId node) {
 
 }  // namespace
 
-struct Stepper::FinishedTick {
-  /// Without its frames.
-  ShardOutput output;
-  EncodedTick encoded;
-};
-
-struct Stepper::ComputeResult {
-  bool is_load_failed = false;
-  std::vector<PeerMessage> outgoing;
-  Tick sent_tick_count = 0;
-  std::vector<FinishedTick> finished_ticks;
-};
-
 /// The state that compute tasks use. They share it, because they may outlive the stepper.
 struct Stepper::Engine {
-  Engine(std::shared_ptr<const Model> run_model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks)
-      : model(std::move(run_model)), shard(*model, pool, node, retention_interval_ticks) {}
-
-  ComputeResult compute_ticks(std::span<const TickStart> starts) {
-    for (const TickStart& start : starts) {
-      if (!start.begin(shard)) return {.is_load_failed = true};
-      headers.push_back(start.header);
-    }
-    ShardProgress progress = shard.wait_for_progress();
-    ComputeResult result = {false, std::move(progress.outgoing), progress.sent_tick_count};
-    for (ShardOutput& output : progress.outputs) {
-      EncodedTick encoded = encode_tick(headers.front(), output);
-      headers.pop_front();
-      output.frames.clear();
-      result.finished_ticks.push_back({std::move(output), std::move(encoded)});
-    }
-    return result;
-  }
+  Engine(std::shared_ptr<const Model> run_model, ThreadPool& pool, NodeId node, Tick retention_interval_ticks,
+         std::function<void()> progress_listener)
+      : model(std::move(run_model)),
+        shard(*model, pool, node, retention_interval_ticks, std::move(progress_listener)) {}
 
   std::shared_ptr<const Model> model;
   Shard shard;
-  /// The frame headers of the shard's open ticks.
-  std::deque<FrameHeader> headers;
 };
 
 Stepper::Stepper(const NodeContext& context, Lineage lineage, Generation generation)
@@ -69,11 +39,17 @@ Stepper::~Stepper() {
   if (!engine_ || !engine_->shard.cancel_ticks()) return;
   // The event loop must not wait for the shard's workers.
   scheduler_.run_task(
-      Executor::kCompute, [engine = engine_] { return engine->shard.wait_for_progress(); }, [](auto&) {});
+      Executor::kCompute,
+      [engine = engine_] {
+        engine->shard.wait_for_progress();
+        return true;
+      },
+      [](auto&) {});
 }
 
 void Stepper::start_generation(std::shared_ptr<TableCache> tables, const wire::Start& start) {
   if (model_) return;
+  record_trace_event(TraceKind::kGeneration, context_.node, start.tick(), generation_);
   const Generation loaded_generation{start.loaded_generation()};
   const MapCache::Entry* const base =
       start.is_map_relative() ? context_.maps.find_entry(loaded_generation, start.tick()) : nullptr;
@@ -97,18 +73,18 @@ void Stepper::start_generation(std::shared_ptr<TableCache> tables, const wire::S
   }
   connect_to_peers(*map, *map);
   if (start.is_initial()) {
-    begin_tick(begun_tick_count_++, [map](Shard& shard) {
-      shard.begin_initial_tick(map);
-      return true;
-    });
+    begin_tick(begun_tick_count_++, {.begin = [map](Shard& shard) {
+                 shard.begin_initial_tick(map);
+                 return true;
+               }});
   } else {
     loader_.emplace(context_, lineage_, start, *loaded_map, [this] { continue_computing(); });
-    begin_tick(begun_tick_count_++, [load_regions = loader_->get_load_function(), tick = start.tick(),
-                                     loaded_map, map](Shard& shard) {
-      auto regions = load_regions();
-      if (regions) shard.begin_restored_tick(tick, loaded_map, std::move(*regions), map);
-      return regions.has_value();
-    });
+    begin_tick(begun_tick_count_++, {.begin = [load_regions = loader_->get_load_function(),
+                                               tick = start.tick(), loaded_map, map](Shard& shard) {
+                 auto regions = load_regions();
+                 if (regions) shard.begin_restored_tick(tick, loaded_map, std::move(*regions), map);
+                 return regions.has_value();
+               }});
   }
   continue_computing();
 }
@@ -119,6 +95,7 @@ void Stepper::add_addresses(const google::protobuf::Map<uint32_t, Address>& addr
 
 void Stepper::add_epoch(Epoch epoch, Tick first_tick, RegionMapPointer map) {
   const bool has_own_regions = owns_region(*map, context_.node);
+  record_trace_event(TraceKind::kMap, map->get_intervals().round_ticks, first_tick, has_own_regions ? 1 : 0);
   context_.maps.add_entry(generation_, {epoch, first_tick, map});
   epochs_.add_epoch({epoch, first_tick, {std::move(map), has_own_regions}});
 }
@@ -155,15 +132,15 @@ void Stepper::connect_to_peers(const RegionMap& source_map, const RegionMap& tar
   for (const auto& [node, channel] : streams) environment.open_stream(addresses_.at(node), channel);
 }
 
-void Stepper::begin_granted_ticks() {
+TraceLimit Stepper::begin_granted_ticks() {
   while (begun_tick_count_ <= horizon_ && begun_tick_count_ < computed_tick_count_ + kMaxOpenTickCount) {
     const Tick tick = begun_tick_count_;
     const EpochMap previous = epochs_.get_first().value;
     const EpochMap current = epochs_.find_epoch(tick)->value;
     const bool is_idle = !previous.has_own_regions && !current.has_own_regions;
-    if (is_idle && (computed_tick_count_ < tick || is_computing_)) return;
+    if (is_idle && (computed_tick_count_ < tick || is_computing_)) return TraceLimit::kNoRegions;
     const CongestionTablePointer table = tables_->find_table(tick - 1);
-    if (!is_idle && !table) return;
+    if (!is_idle && !table) return TraceLimit::kTable;
     epochs_.drop_earlier_epochs(tick);
     if (is_idle) {
       engine_.reset();
@@ -171,25 +148,30 @@ void Stepper::begin_granted_ticks() {
       continue;
     }
     if (!engine_) {
-      begin_tick(tick - 1, [tick, map = previous.map](Shard& shard) {
-        shard.begin_restored_tick(tick - 1, map, {}, map);
-        return true;
-      });
+      begin_tick(tick - 1, {.begin = [tick, map = previous.map](Shard& shard) {
+                   shard.begin_restored_tick(tick - 1, map, {}, map);
+                   return true;
+                 }});
     }
-    begin_tick(begun_tick_count_++, [map = current.map, table](Shard& shard) {
-      shard.begin_next_tick(map, table);
-      return true;
-    });
+    begin_tick(begun_tick_count_++, {current.map, [map = current.map, table](Shard& shard) {
+                                       shard.begin_next_tick(map, table);
+                                       return true;
+                                     }});
   }
+  if (!engine_) return TraceLimit::kNoRegions;
+  return begun_tick_count_ > horizon_ ? TraceLimit::kHorizon : TraceLimit::kOpenTickCount;
 }
 
-void Stepper::begin_tick(Tick tick, std::function<bool(Shard&)> begin) {
+void Stepper::begin_tick(Tick tick, TickStart start) {
   if (!engine_) {
-    engine_ = std::make_shared<Engine>(model_, context_.environment.get_compute_pool(), context_.node,
-                                       retention_interval_ticks_);
-    busy_time_ = {};
+    Environment& environment = context_.environment;
+    engine_ = std::make_shared<Engine>(
+        model_, environment.get_compute_pool(), context_.node, retention_interval_ticks_,
+        environment.make_notifier(scheduler_.guard_callback([this] { take_shard_progress(); })));
+    reset_busy_time();
   }
-  tick_starts_.push_back({{lineage_[0], generation_, epochs_.get_first().epoch, tick}, std::move(begin)});
+  frame_headers_.push_back({lineage_[0], generation_, epochs_.get_first().epoch, tick});
+  tick_starts_.push_back(std::move(start));
 }
 
 void Stepper::continue_computing() {
@@ -199,28 +181,56 @@ void Stepper::continue_computing() {
     return report_failure("", true);
   }
   loader_.reset();
-  begin_granted_ticks();
+  const TraceLimit limit = begin_granted_ticks();
+  if (std::exchange(traced_limit_, {begun_tick_count_, limit}) != std::pair(begun_tick_count_, limit))
+    record_trace_event(TraceKind::kOpenLimit, static_cast<uint16_t>(limit), begun_tick_count_);
   if (!engine_) return;
   early_messages_.deliver_messages(
       begun_tick_count_, [this](PeerMessage message) { engine_->shard.add_message(std::move(message)); });
-  if (is_computing_ || (tick_starts_.empty() && !engine_->shard.is_active())) return;
-  is_computing_ = true;
-  scheduler_.run_task(
-      Executor::kCompute,
-      [engine = engine_, starts = std::exchange(tick_starts_, {})] { return engine->compute_ticks(starts); },
-      [this](TaskResult<ComputeResult>& result) { handle_result(result); });
+  if (is_computing_) return;
+  const bool has_workers = context_.environment.get_compute_pool().has_workers();
+  if (has_workers) open_planned_ticks();
+  if (!has_failed_ && (!tick_starts_.empty() || (!has_workers && engine_->shard.is_active())))
+    start_compute_task();
 }
 
-void Stepper::handle_result(TaskResult<ComputeResult>& result) {
-  is_computing_ = false;
-  if (!result.error.empty() || result.value.is_load_failed)
-    return report_failure(result.error, result.value.is_load_failed);
-  // With workers, the task only waits for them.
-  if (!context_.environment.get_compute_pool().has_workers()) busy_time_ += result.duration;
-  for (PeerMessage& message : result.value.outgoing) send_message(message);
-  sent_tick_count_ = std::max(sent_tick_count_, result.value.sent_tick_count);
-  for (FinishedTick& finished : result.value.finished_ticks) finish_tick(finished);
+void Stepper::open_planned_ticks() try {
+  Shard& shard = engine_->shard;
+  for (; !tick_starts_.empty() && shard.has_next_plan(tick_starts_.front().map); tick_starts_.pop_front())
+    tick_starts_.front().begin(shard);
+} catch (const std::exception& error) {
+  report_failure(error.what(), false);
+}
+
+void Stepper::start_compute_task() {
+  is_computing_ = true;
+  const bool has_workers = context_.environment.get_compute_pool().has_workers();
+  scheduler_.run_task(
+      Executor::kCompute,
+      [engine = engine_, starts = std::exchange(tick_starts_, {}), has_workers] {
+        const bool is_load_failed =
+            !std::ranges::all_of(starts, [&](const TickStart& start) { return start.begin(engine->shard); });
+        if (!is_load_failed && !has_workers) engine->shard.wait_for_progress();
+        return is_load_failed;
+      },
+      [this, has_workers](TaskResult<bool>& is_load_failed) {
+        is_computing_ = false;
+        if (!is_load_failed.error.empty() || is_load_failed.value)
+          return report_failure(is_load_failed.error, is_load_failed.value);
+        if (!has_workers) busy_time_ += is_load_failed.duration;
+        take_shard_progress();
+      });
+}
+
+void Stepper::take_shard_progress() try {
+  if (!engine_ || has_failed_) return;
+  ShardProgress progress = engine_->shard.take_progress();
+  for (const PeerMessage& message : progress.outgoing) send_message(message);
+  sent_tick_count_ = std::max(sent_tick_count_, progress.sent_tick_count);
+  for (ShardOutput& output : progress.outputs) finish_tick(output);
   continue_computing();
+} catch (const std::exception& error) {
+  report_failure(error.what(), false);
 }
 
 void Stepper::handle_table_load(const std::string& error) {
@@ -239,29 +249,47 @@ void Stepper::send_message(const PeerMessage& message) {
   envelope.mutable_peer_entities()->set_generation(generation_);
   envelope.mutable_peer_entities()->set_tick(message.tick);
   envelope.mutable_peer_entities()->set_node(context_.node);
+  record_trace_event(TraceKind::kSend, message.peer, message.tick, message.payload->size());
   sent_bytes_[message.tick] += message.payload->size();
   context_.messenger.send_envelope(addresses_.at(message.peer), Channel::kControl, std::move(envelope),
                                    message.payload);
 }
 
-void Stepper::finish_tick(FinishedTick& finished) {
-  const Tick tick = finished.output.tick;
+void Stepper::reset_busy_time() {
+  busy_time_ = {};
+  take_shared_cpu_time();
+}
+
+Duration Stepper::take_shared_cpu_time() {
+  ThreadPool& pool = context_.environment.get_compute_pool();
+  if (!pool.has_workers() || pool.get_thread_count() >= get_core_count()) return {};
+  const auto time = std::chrono::duration_cast<Duration>(pool.get_worker_cpu_time());
+  return (time - std::exchange(worker_cpu_time_, time)) / static_cast<int64_t>(pool.get_thread_count());
+}
+
+void Stepper::finish_tick(ShardOutput& output) {
+  const Tick tick = output.tick;
+  EncodedTick encoded = encode_tick(frame_headers_.front(), output);
+  frame_headers_.pop_front();
   // The empty tick from which a node continues after an idle period.
   if (tick < computed_tick_count_) return;
   computed_tick_count_ = tick + 1;
+  record_trace_event(TraceKind::kTickEnd, 0, tick, output.state.entity_count);
   sent_bytes_.erase(sent_bytes_.begin(), sent_bytes_.lower_bound(tick - std::min(tick, kMaxRoundTicks - 1)));
-  busy_time_ += std::chrono::duration_cast<Duration>(finished.output.worker_time);
+  busy_time_ += std::chrono::duration_cast<Duration>(output.worker_time);
   // Creating or loading a tick is not representative of the node's speed.
-  if (tick == 0 || tick < restored_tick_count_) busy_time_ = {};
-  if (std::optional<LoadReport>& report = finished.output.load) {
+  if (tick == 0 || tick < restored_tick_count_) reset_busy_time();
+  if (std::optional<LoadReport>& report = output.load) {
     report->busy_time_us = std::exchange(busy_time_, {}).count();
-    finished.encoded.load_report = encode_load_report(*report);
+    report->shared_cpu_time_us = take_shared_cpu_time().count();
+    encoded.load_report = encode_load_report(*report);
   }
-  if (tick >= restored_tick_count_) replicator_.add_tick(tick, std::move(finished.encoded), tick == horizon_);
+  if (tick >= restored_tick_count_) replicator_.add_tick(tick, std::move(encoded), tick == horizon_);
 }
 
 void Stepper::receive_entities(const wire::PeerEntities& header, const SharedBytes& payload) {
   if (header.generation() != generation_) return;
+  record_trace_event(TraceKind::kReceive, header.node(), header.tick(), payload ? payload->size() : 0);
   early_messages_.add_message({header.tick(), NodeId(header.node()), payload});
   continue_computing();
 }

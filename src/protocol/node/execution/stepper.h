@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
+#include "base/trace.h"
 #include "protocol/node/execution/region_loader.h"
 #include "protocol/node/execution/table_cache.h"
 #include "protocol/node/execution/tick_replicator.h"
@@ -36,11 +38,10 @@ class Stepper {
 
  private:
   struct Engine;
-  struct FinishedTick;
-  struct ComputeResult;
   struct TickStart {
-    FrameHeader header;
-    /// Opens the tick on the compute executor. Returns false if its stored regions cannot be read.
+    /// Null for the first tick of a shard.
+    RegionMapPointer map;
+    /// Opens the tick. Returns false if its stored regions cannot be read.
     std::function<bool(Shard&)> begin;
   };
   struct EpochMap {
@@ -51,14 +52,21 @@ class Stepper {
   void add_addresses(const google::protobuf::Map<uint32_t, Address>& addresses);
   void add_epoch(Epoch epoch, Tick first_tick, RegionMapPointer map);
   void connect_to_peers(const RegionMap& source_map, const RegionMap& target_map);
-  void begin_granted_ticks();
-  void begin_tick(Tick tick, std::function<bool(Shard&)> begin);
-  /// Gives the shard its new ticks and messages, and keeps one compute task queued while it has work.
+  /// Returns why the next tick cannot begin.
+  TraceLimit begin_granted_ticks();
+  void begin_tick(Tick tick, TickStart start);
+  /// Gives the shard its new ticks and messages.
   void continue_computing();
-  void handle_result(TaskResult<ComputeResult>& result);
+  /// The compute task opens the ticks that need new plans. If the pool has no workers, it also computes.
+  void start_compute_task();
+  void open_planned_ticks();
+  void take_shard_progress();
 
   void send_message(const PeerMessage& message);
-  void finish_tick(FinishedTick& finished);
+  void reset_busy_time();
+  /// LoadReport::shared_cpu_time_us since the previous call.
+  Duration take_shared_cpu_time();
+  void finish_tick(ShardOutput& output);
 
   const NodeContext& context_;
   const Lineage lineage_;
@@ -80,14 +88,17 @@ class Stepper {
   Tick computed_tick_count_ = 0;
   /// Ticks below this count are restored, and neither stored nor reported.
   Tick restored_tick_count_ = 0;
-  /// For the next compute task.
-  std::vector<TickStart> tick_starts_;
+  std::deque<TickStart> tick_starts_;
+  /// Of the ticks that have begun and not finished.
+  std::deque<FrameHeader> frame_headers_;
   bool is_computing_ = false;
   bool has_failed_ = false;
+  std::pair<Tick, TraceLimit> traced_limit_;
   /// By tick, from the earliest for which a peer can still wait.
   std::map<Tick, uint64_t> sent_bytes_;
   /// Since the last load report.
   Duration busy_time_{};
+  Duration worker_cpu_time_{};
   /// The messages of ticks that have not begun, and that may get another engine.
   EarlyMessages early_messages_;
   wire::Progress events_;

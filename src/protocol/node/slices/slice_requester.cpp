@@ -17,7 +17,10 @@ constexpr uint32_t kMaxRequestersPerSolver = 128;
 /// A step waits for slices this long, plus a few times as long as their searches would take.
 constexpr Duration kMinSliceWait = 1s;
 constexpr double kWaitSecondsPerAnchor = 0.5e-6;
-constexpr Duration kWaitCheckInterval = 100ms;
+/// For calls that are late in their batch, it waits as long as it would search: a search takes about twice
+/// this, and steps read only some of the slices.
+constexpr double kLateWaitSecondsPerAnchor = 0.05e-6;
+constexpr Duration kWaitCheckInterval = 10ms;
 
 wire::SliceItems describe_slice_items(std::span<const SliceItem> items) {
   wire::SliceItems message;
@@ -68,6 +71,8 @@ void SliceRequester::add_map(Tick first_tick, const RegionMap& map, bool is_firs
 }
 
 void SliceRequester::set_tables(SlicedTables tables) {
+  // That bounds the delay, and the items of a dropped table are cancelled with their calls.
+  release_held_items(true);
   tables_ = std::move(tables);
   cancel_calls([this](const Call& call) {
     const auto entry = tables_.find(call.table->table->first_tick);
@@ -128,14 +133,36 @@ void SliceRequester::cancel_calls(const std::function<bool(const Call&)>& predic
 
 void SliceRequester::request_missing_slices() {
   for (const auto& [first_tick, table] : tables_) {
-    std::map<NodeId, std::vector<SliceItem>> solver_items;
-    for (SliceItem& item : planner_.take_missing_items(table))
-      solver_items[assignment_[table->fields[item.field].destination]].push_back(std::move(item));
-    for (auto& [solver, items] : solver_items) {
-      const Tick read_tick = std::ranges::min(items, {}, &SliceItem::first_tick).first_tick;
-      const Call& call = calls_[++call_count_] = {solver, table, std::move(items), read_tick};
-      solver == context_.node ? solve_own_items(call_count_, call) : send_call(call_count_, call);
-    }
+    std::vector<SliceItem> items = planner_.take_missing_items(table);
+    // The items for announced tolls have calls of their own, so that no step of this table awaits them.
+    const Tick end_tick = get_table_end_tick(first_tick);
+    const auto announced_items = std::ranges::stable_partition(
+        items, [&](const SliceItem& item) { return item.first_tick < end_tick; });
+    start_calls(table, {items.begin(), announced_items.begin()});
+    if (!announced_items.empty())
+      held_items_.emplace_back(table, std::vector(announced_items.begin(), announced_items.end()));
+  }
+  release_held_items(false);
+}
+
+void SliceRequester::release_held_items(bool is_forced) {
+  const auto is_urgent = [this](const auto& entry) {
+    return is_awaited(entry.second, get_table_end_tick(entry.second.table->table->first_tick) - 1);
+  };
+  if (held_items_.empty() || (!is_forced && std::ranges::any_of(calls_, is_urgent))) return;
+  for (const auto& [table, items] : std::exchange(held_items_, {})) start_calls(table, items);
+}
+
+void SliceRequester::start_calls(const SlicedTablePointer& table, std::span<const SliceItem> items) {
+  if (items.empty()) return;
+  std::map<NodeId, std::vector<SliceItem>> solver_items;
+  for (const SliceItem& item : items)
+    solver_items[assignment_[table->fields[item.field].destination]].push_back(item);
+  const auto batch = std::make_shared<CallBatch>(scheduler_.get_time());
+  for (auto& [solver, call_items] : solver_items) {
+    const Tick read_tick = std::ranges::min(call_items, {}, &SliceItem::first_tick).first_tick;
+    const Call& call = calls_[++call_count_] = {solver, table, std::move(call_items), read_tick, batch};
+    solver == context_.node ? solve_own_items(call_count_, call) : send_call(call_count_, call);
   }
 }
 
@@ -148,6 +175,7 @@ void SliceRequester::send_call(uint64_t number, const Call& call) {
   const auto address = context_.addresses.find(call.solver);
   if (address == context_.addresses.end())
     return scheduler_.defer_call([this, number] { finish_call(number, "its address is unknown"); });
+  call.batch->add_call();
   context_.messenger.start_call(
       address->second, Channel::kBulk, std::move(envelope),
       share_bytes(serialize_message(describe_slice_items(call.items))), kSliceCallTimeout,
@@ -172,15 +200,25 @@ void SliceRequester::add_slices(uint64_t number, const Reply& reply) {
   const auto entry = calls_.find(number);
   if (entry == calls_.end()) return;
   entry->second.is_answered = true;
+  entry->second.batch->add_answer(scheduler_.get_time());
   scheduler_.run_task(
       Executor::kTables,
-      [call = entry->second, payload = reply.payload] {
+      [call = entry->second, payload = reply.payload, &environment = context_.environment] {
         const auto slices = parse_message<wire::Slices>(*payload);
         if (slices.slices_size() != std::ssize(call.items))
           throw CorruptDataError("it sent {} slices instead of {}", slices.slices_size(), call.items.size());
-        auto slice = slices.slices().begin();
-        for (const SliceItem& item : call.items)
-          call.table->fields[item.field].costs->add_encoded_slice(view_as_bytes(*slice++));
+        // A slice with tolls is relative to the one without, so one thread takes all of a destination, in
+        // order.
+        std::map<uint32_t, std::vector<int>> destination_items;
+        for (int index = 0; index < slices.slices_size(); ++index)
+          destination_items[call.table->fields[call.items[index].field].destination].push_back(index);
+        environment.get_executor_pool(Executor::kTables)
+            .run_loop(destination_items.size(), [&](size_t rank, size_t) {
+              for (const int index :
+                   std::next(destination_items.begin(), static_cast<ptrdiff_t>(rank))->second)
+                call.table->fields[call.items[index].field].costs->add_encoded_slice(
+                    view_as_bytes(slices.slices(index)));
+            });
         return true;
       },
       [this, number](const TaskResult<bool>& result) { finish_call(number, result.error); });
@@ -197,6 +235,7 @@ void SliceRequester::finish_call(uint64_t number, const std::string& error) {
     // The next table or map requests them again.
     planner_.restore_items(*call.table, call.items);
   }
+  release_held_items(false);
   listener_();
 }
 
@@ -205,6 +244,8 @@ bool SliceRequester::is_awaited(const Call& call, Tick tick) const {
 }
 
 bool SliceRequester::is_ready(Tick tick) {
+  release_held_items(std::ranges::any_of(
+      held_items_, [&](const auto& entry) { return entry.second.front().first_tick <= tick; }));
   if (std::ranges::none_of(calls_, [&](const auto& entry) { return is_awaited(entry.second, tick); })) {
     if (tick >= awaited_tick_) awaited_tick_ = kNoTick;
     return true;
@@ -220,10 +261,14 @@ void SliceRequester::check_wait() {
   if (awaited_tick_ == kNoTick) return;
   std::set<NodeId> solvers;
   size_t item_count = 0;
+  const Time now = scheduler_.get_time();
+  // How long all of those calls have been late; negative unless they are.
+  Duration late_duration = Duration::max();
   for (const auto& [number, call] : calls_) {
     if (!is_awaited(call, awaited_tick_) || call.is_answered) continue;
     solvers.insert(call.solver);
     item_count += call.items.size();
+    late_duration = std::min(late_duration, now - call.batch->find_late_time().value_or(Time::max()));
   }
   if (solvers.empty()) {
     awaited_tick_ = kNoTick;
@@ -231,12 +276,17 @@ void SliceRequester::check_wait() {
   }
   const auto anchor_count =
       static_cast<double>(item_count * router_.get_field_context().patch_index.get_graph().anchors.size());
-  const Duration wait_time = scheduler_.get_time() - wait_start_time_;
-  if (wait_time < kMinSliceWait + convert_to_duration(anchor_count * kWaitSecondsPerAnchor))
+  const Duration wait_time = now - wait_start_time_;
+  const bool is_timed_out =
+      wait_time >= kMinSliceWait + convert_to_duration(anchor_count * kWaitSecondsPerAnchor);
+  if (!is_timed_out &&
+      std::min(late_duration, wait_time) < convert_to_duration(anchor_count * kLateWaitSecondsPerAnchor))
     return wait_checks_.request_call();
-  spdlog::info("searching routes locally: nodes {} have sent no cost slices for tick {} within {:.1f} s",
-               fmt::join(solvers, ", "), awaited_tick_, convert_to_seconds(wait_time));
+  spdlog::log(is_timed_out ? spdlog::level::info : spdlog::level::debug,
+              "searching routes locally: nodes {} have sent no cost slices for tick {} within {:.2f} s",
+              fmt::join(solvers, ", "), awaited_tick_, convert_to_seconds(wait_time));
   overdue_solvers_.merge(solvers);
+  release_held_items(false);
   listener_();
 }
 

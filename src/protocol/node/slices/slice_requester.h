@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/node/execution/node_context.h"
+#include "protocol/node/slices/call_batch.h"
 #include "protocol/node/slices/slice_planner.h"
 
 namespace throng {
@@ -32,6 +33,7 @@ class SliceRequester {
     std::vector<SliceItem> items;
     /// The least SliceItem::first_tick.
     Tick first_tick = 0;
+    std::shared_ptr<CallBatch> batch;
     /// Whether only the decoding of its slices remains.
     bool is_answered = false;
   };
@@ -41,6 +43,9 @@ class SliceRequester {
   /// Their items count as missing again.
   void cancel_calls(const std::function<bool(const Call&)>& predicate);
   void request_missing_slices();
+  /// Requests `held_items_`; without `is_forced`, only if no step of a loaded table awaits a call.
+  void release_held_items(bool is_forced);
+  void start_calls(const SlicedTablePointer& table, std::span<const SliceItem> items);
   void send_call(uint64_t number, const Call& call);
   void solve_own_items(uint64_t number, const Call& call);
   void add_slices(uint64_t number, const Reply& reply);
@@ -64,6 +69,8 @@ class SliceRequester {
   /// The solvers that no step waits for, until they answer again.
   std::set<NodeId> overdue_solvers_;
   std::map<uint64_t, Call> calls_;
+  /// The items for announced tolls, with their tables. They yield to the calls that steps await.
+  std::vector<std::pair<SlicedTablePointer, std::vector<SliceItem>>> held_items_;
   uint64_t call_count_ = 0;
   uint64_t logged_miss_count_;
   /// The tick for which is_ready last returned false, and since when it has.

@@ -104,12 +104,12 @@ std::shared_ptr<SegmentStore> RecordStores::get_own_store(RunId run) {
   return stores.front();
 }
 
-wire::Spans RecordStores::list_spans(const Lineage& lineage) {
-  wire::Spans spans;
-  for (const auto& store : get_lineage_stores(lineage)) {
-    for (const RecordSpan& span : store->list_spans()) append_span(spans, span);
-  }
-  return spans;
+wire::Spans RecordStores::list_spans(const Lineage& lineage, Tick first_tick) {
+  std::vector<RecordSpan> spans;
+  for (const auto& store : get_lineage_stores(lineage))
+    std::ranges::copy(store->list_spans(), std::back_inserter(spans));
+  std::erase_if(spans, [first_tick](const RecordSpan& span) { return span.last_tick < first_tick; });
+  return compress_spans(spans);
 }
 
 wire::Spans RecordStores::list_tick_records(const Lineage& lineage, const wire::StoredTick& tick) {
@@ -149,11 +149,12 @@ wire::Inventory RecordStores::build_inventory(const wire::InventoryRequest& requ
   wire::Inventory inventory;
   *inventory.mutable_spans() = request.has_expected_tick()
                                    ? list_tick_records(request.lineage(), request.expected_tick())
-                                   : list_spans(request.lineage());
+                                   : list_spans(request.lineage(), request.first_tick());
   if (!request.has_expected_tick() && !request.lineage().empty()) {
     if (const auto stores = get_run_stores(request.lineage(0)); !stores.empty()) {
-      for (const RecordSpan& span : stores.front()->list_repair_spans())
-        append_span(*inventory.mutable_repair_spans(), span);
+      for (const RecordSpan& span : stores.front()->list_repair_spans()) {
+        if (span.last_tick >= request.first_tick()) append_span(*inventory.mutable_repair_spans(), span);
+      }
     }
     inventory.set_is_verified(std::ranges::all_of(get_lineage_stores(request.lineage()),
                                                   [this](const auto& store) { return is_verified(store); }));
@@ -216,22 +217,31 @@ size_t RecordStores::copy_frames(const Lineage& lineage, const TickRecords& reco
   // A refilled delta continues only a refilled chain, so a region's original and refilled records are both
   // copied, from whichever stores have them.
   std::set<std::tuple<uint64_t, RecordKind, bool>> copied_records;
+  // A region's records may come from several partly damaged frames. They are sent in one, because a kRetained
+  // marker protects only its own frame from thinning. By region, and by whether they are refilled.
+  std::map<std::pair<uint64_t, bool>, size_t> frame_indices;
+  std::vector<Frame> frames;
   std::set<uint64_t> missing_regions = records.regions;
   for (const auto& store : get_lineage_stores(lineage)) {
     std::set<uint64_t> regions = records.regions;
     for (Frame& frame : store->take_whole_records(records.generation, records.tick, regions)) {
-      std::erase_if(frame.records, [&](const Record& record) {
-        return !copied_records
-                    .emplace(record.header.region, record.header.kind, frame.header.epoch == kRefillEpoch)
-                    .second;
-      });
+      const bool is_refill = frame.header.epoch == kRefillEpoch;
       frame.header.run = lineage[0];
       if (frame.header.epoch == kRepairEpoch) frame.header.epoch = Epoch{};
-      if (is_repair && frame.header.epoch != kRefillEpoch) frame.header.epoch = kRepairEpoch;
-      if (!frame.records.empty()) append_bytes(output, encode_frame(frame.header, frame.records));
+      if (is_repair && !is_refill) frame.header.epoch = kRepairEpoch;
+      frames.push_back({frame.header});
+      for (Record& record : frame.records) {
+        const uint64_t region = record.header.region;
+        if (!copied_records.emplace(region, record.header.kind, is_refill).second) continue;
+        const size_t index = frame_indices.try_emplace({region, is_refill}, frames.size() - 1).first->second;
+        frames[index].records.push_back(std::move(record));
+      }
     }
     for (const uint64_t region : regions) store->mark_unreadable({records.generation, records.tick, region});
     std::erase_if(missing_regions, [&](uint64_t region) { return !regions.contains(region); });
+  }
+  for (const Frame& frame : frames) {
+    if (!frame.records.empty()) append_bytes(output, encode_frame(frame.header, frame.records));
   }
   return missing_regions.size();
 }

@@ -37,7 +37,8 @@ class RecordStores {
   bool is_verified(const std::shared_ptr<SegmentStore>& store);
   void mark_verified(const std::shared_ptr<SegmentStore>& store);
 
-  wire::Spans list_spans(const Lineage& lineage);
+  /// Omits the spans that end before `first_tick`.
+  wire::Spans list_spans(const Lineage& lineage, Tick first_tick = 0);
 
   /// A span for each region with a record of `tick`. Unlike list_spans, it does not check their chains.
   wire::Spans list_tick_records(const Lineage& lineage, const wire::StoredTick& tick);

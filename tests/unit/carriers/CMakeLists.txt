@@ -1,0 +1,1 @@
+throng_add_test(carriers throng_reference throng_compiler throng_shard)

@@ -1,0 +1,1 @@
+throng_add_test(hazards throng_reference throng_compiler)

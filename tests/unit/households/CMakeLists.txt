@@ -1,0 +1,1 @@
+throng_add_test(households throng_query throng_compiler)
