@@ -22,7 +22,6 @@ from throng_cli import (
     add_cluster_arguments,
     call_throng,
     list_commit_gaps,
-    make_command,
     open_work_directory,
     run_throng,
     start_cluster,
@@ -278,19 +277,13 @@ def run_benchmark(
             closed_id = find_busiest_exit(baseline)
     with clock.time_phase("fork"):
         variant = monitor.add_run("variant", "fork", baseline, "--tick", 0, "--close", closed_id)
-    page = output_directory / "comparison.html"
-    with subprocess.Popen(
-        make_command("compare", baseline, variant, "--wait", "--output", page)
-    ) as comparison:
-        try:
-            with clock.time_phase("runs"):
-                for name in monitor.run_urls:
-                    monitor.wait_for_run(name)
-            with clock.time_phase("compare"):
-                if comparison.wait() != 0:
-                    sys.exit(f"compare exited with status {comparison.returncode}")
-        finally:
-            comparison.kill()
+    with clock.time_phase("runs"):
+        for name in monitor.run_urls:
+            monitor.wait_for_run(name)
+    with clock.time_phase("compare"):
+        run_throng(
+            "compare", baseline, variant, "--output", output_directory / "comparison.html", timeout=None
+        )
     result |= {
         "seconds_to_comparison": clock.get_elapsed_seconds(),
         "phase_seconds": clock.phase_seconds,

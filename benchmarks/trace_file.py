@@ -1,4 +1,4 @@
-"""Reads the files of `--trace-dir`; src/base/trace.h defines their events."""
+"""Reads the files in THRONG_TRACE_DIR; src/base/trace.h defines their events."""
 
 from enum import IntEnum
 from pathlib import Path

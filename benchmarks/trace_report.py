@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Shows where the time of a cluster went, from the files of `--trace-dir` of all its processes."""
+"""Shows where the time of a cluster went, from the trace files of all its processes."""
 
 import argparse
 from collections import Counter as Tally

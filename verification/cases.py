@@ -1,6 +1,6 @@
 """All cases, in the order of the results page."""
 
-from verification import experiments, rimea_evacuation, rimea_walking, route_choice, standards, step_free
+from verification import experiments, rimea_evacuation, rimea_walking, route_choice, standards
 
 CASES = [
     *sorted(
@@ -8,7 +8,6 @@ CASES = [
         key=lambda case: int(case.get_name().removeprefix("rimea_")),
     ),
     *standards.CASES,
-    *step_free.CASES,
     *experiments.CASES,
     *route_choice.CASES,
 ]

@@ -23,7 +23,7 @@ void measure_compilation(const Scenario& scenario, ThreadPool& pool) {
   WorldFileWriter writer;
   const double start_seconds = get_cpu_seconds();
   CompileErrors errors(scenario);
-  add_road_sections(scenario, HouseholdPlan(scenario), Hazards(writer.get_view()), errors, pool, writer);
+  add_road_sections(scenario, errors, pool, writer);
   const double cpu_seconds = get_cpu_seconds() - start_seconds;
   const RoadNetwork network = view_road_network(writer.get_view());
   fmt::print(

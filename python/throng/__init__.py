@@ -1,15 +1,7 @@
 """Starts, forks and reads Throng runs, through the `throng` executable on PATH or in THRONG_BINARY."""
 
 from throng._command import InputError, ThrongError, UnavailableError
-from throng._run import (
-    AGENT_DTYPE,
-    Run,
-    get_cluster_status,
-    list_runs,
-    run_scenario,
-    run_study,
-    submit_scenario,
-)
+from throng._run import AGENT_DTYPE, Run, list_runs, run_scenario, run_study, submit_scenario
 
 __all__ = [
     "AGENT_DTYPE",
@@ -17,7 +9,6 @@ __all__ = [
     "Run",
     "ThrongError",
     "UnavailableError",
-    "get_cluster_status",
     "list_runs",
     "run_scenario",
     "run_study",

@@ -24,8 +24,7 @@ AGENT_DTYPE = np.dtype(
     [("id", "<u4"), ("kind", "<u2"), ("group", "<u2")]
     + [(name, "<f8") for name in ("x", "y", "z", "vx", "vy")]
 )
-KIND_NAMES = ["pedestrian", "vehicle", "passenger"]
-CAUGHT_COLUMNS = ["time", "hazard", "group", "level", "x", "y", "person_count"]
+KIND_NAMES = ["pedestrian", "vehicle"]
 RUN_LIST_COLUMNS = [
     "url",
     "state",
@@ -37,23 +36,6 @@ RUN_LIST_COLUMNS = [
     "name",
     "owner",
     "submitted",
-    "variant",
-]
-BOTTLENECK_COLUMNS = [
-    "road",
-    "direction",
-    "delay_hours",
-    "peak_queue",
-    "peak_waiting",
-    "peak_time",
-    "speed",
-    "flow",
-    "x",
-    "y",
-    "z",
-]
-CLEARANCE_COLUMNS = [f"{state}_count" for state in ("person", "at_home", "present", "exited", "caught")] + [
-    f"clearance_time_{percent}" for percent in (50, 90, 95, 100)
 ]
 POLL_INTERVAL_SECONDS = 0.2
 # A command creates its directory, or is started with --resume, before it locks the run.
@@ -164,7 +146,7 @@ class Run:
         if not self._is_url():
             return f"{self.location} has stopped before its end: no process computes it"
         cluster_url, _, run_id = self.location.rstrip("/").rpartition("/runs/")
-        runs = get_cluster_status(cluster_url)["runs"]
+        runs = json.loads(run_command("cluster status", cluster=cluster_url, json=True))["runs"]
         state = next((f"{run['state']} {run['error']}" for run in runs if run["run"] == run_id), "deleted")
         return f"{self.location} is {state}".strip()
 
@@ -185,25 +167,17 @@ class Run:
         last_tick: int | None = None,
         **options: object,
     ) -> Path:
-        """Writes trajectories as "jupedsim", "csv" or "geojson", or results by period as "gpkg".
-
-        `options` are `level` and `every` for trajectories, and `interval` and `layers` for results.
-        """
+        """Writes trajectories as "jupedsim", "csv" or "geojson"; `options` are `level` and `every`."""
         options = {"from": first_tick, "to": last_tick, "box": format_box(box)} | options
         run_command("export", self.location, output=output, format=file_format, **options)
         return Path(output)
 
     def fork(
-        self,
-        tick: int | None = None,
-        close: Closures = None,
-        output: Location | None = None,
-        **options: object,
+        self, tick: int, close: Closures = None, output: Location | None = None, **options: object
     ) -> "Run":
         """Continues from `tick` with closures ("ID" or "ID@SECONDS").
 
-        `options` are those of `throng fork`, such as open="ID@SECONDS" or variant="ID".
-        With a variant, `tick` is by default the last that it shares with this run.
+        `options` are those of `throng fork`, such as open="ID@SECONDS".
         With `output` it returns when the fork is finished. Without, the fork is queued on this run's cluster.
         """
         url = run_command("fork", self.location, tick=tick, close=close, output=output, **options)
@@ -228,60 +202,15 @@ class Run:
             frame[column] = pd.Categorical.from_codes(frame[column], pd.Index(categories))
         return frame
 
-    def read_persons(self, tick: int, box: Sequence[float] | None = None) -> pd.DataFrame:
-        """The output of `throng read --persons`, indexed by ID: agents, origins, buses and cabins."""
-        text = run_command("read", self.location, tick=tick, box=format_box(box), persons=True)
-        return pd.read_csv(
-            io.StringIO(text),
-            index_col="id",
-            dtype={"group": "str", "carrier": "Int64"},
-            keep_default_na=False,
-            na_values={"carrier": [""]},
-        )
-
-    def read_clearance(self) -> pd.DataFrame:
-        """Person counts and clearance times, indexed by zone and mode; "" stands for all of them."""
-        results = json.loads(self._server.fetch_route("/clearance"))
-        rows = [
-            {"zone": zone, "mode": mode} | {key: values[key] for key in CLEARANCE_COLUMNS}
-            for zone, totals in ({"": results} | results["evacuation_zones"]).items()
-            for mode, values in ({"": totals} | totals["modes"]).items()
-        ]
-        time_types = {key: float for key in CLEARANCE_COLUMNS if key.startswith("clearance_time")}
-        return pd.DataFrame(rows).astype(time_types).set_index(["zone", "mode"])
-
     def read_digests(self) -> pd.DataFrame:
         """The output of `throng digest`, indexed by tick."""
         return pd.read_csv(
             io.StringIO(run_command("digest", self.location)), index_col="tick", dtype={"digest": str}
         )
 
-    def read_caught(self) -> pd.DataFrame:
-        """The persons that hazards have caught: a row for each time, cell and group."""
-        return pd.DataFrame(json.loads(self._server.fetch_route("/caught")), columns=CAUGHT_COLUMNS)
-
     def read_report(self) -> dict[str, Any]:
         """The output of `throng report --json`."""
         return dict(json.loads(run_command("report", self.location, json=True)))
-
-    def read_bottlenecks(self) -> pd.DataFrame:
-        """The `bottlenecks` of the report, the worst first."""
-        return pd.DataFrame(self.read_report().get("bottlenecks", []), columns=BOTTLENECK_COLUMNS)
-
-    def read_series(
-        self,
-        name: str,
-        interval: int | None = None,
-        first_tick: int | None = None,
-        last_tick: int | None = None,
-    ) -> pd.DataFrame:
-        """The output of `throng series`, with a row for each object and period of `interval` seconds.
-
-        `name` is "persons", "exits", "doors", "measurements" or "roads".
-        """
-        options = {"interval": interval, "from": first_tick, "to": last_tick}
-        series = json.loads(run_command("series", self.location, name, json=True, **options))
-        return pd.DataFrame(series["rows"], columns=series["columns"])
 
     def compare(self, other: "Run") -> dict[str, Any]:
         """The output of `throng compare --json`, with this run as A."""
@@ -299,11 +228,6 @@ def submit_scenario(scenario: Location, cluster: str, close: Closures = None, **
     return Run(run_command("submit", scenario, cluster=cluster, close=close, **options).strip())
 
 
-def get_cluster_status(cluster: str) -> dict[str, Any]:
-    """The output of `throng cluster status --json` for the cluster with the URL `cluster`."""
-    return dict(json.loads(run_command("cluster status", cluster=cluster, json=True)))
-
-
 def list_runs(cluster: str) -> pd.DataFrame:
     """The output of `throng cluster list`, indexed by the runs' URLs."""
     runs = json.loads(run_command("cluster list", cluster=cluster, json=True))
@@ -318,9 +242,6 @@ def list_runs(cluster: str) -> pd.DataFrame:
 def run_study(
     scenario: Location, output: Location, seeds: int, close: Closures = None, **options: object
 ) -> dict[str, Any]:
-    """Returns study.json of `throng study`, whose other options are `options`, such as cluster=URL.
-
-    Without `close` and the options variant and close_each, it studies all variants of the scenario.
-    """
+    """Returns study.json of `throng study`, whose other options are `options`, such as cluster=URL."""
     run_command("study", scenario, output=output, seeds=seeds, close=close, **options)
     return dict(json.loads((Path(output) / "study.json").read_text(encoding="utf-8")))

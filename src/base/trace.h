@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-// A process's record of where its time goes. It is off unless `--trace-dir` is given, and never affects a
+// A process's record of where its time goes. It is off unless THRONG_TRACE_DIR is set, and never affects a
 // decision. benchmarks/trace_report.py reads the events, and names the values of these enumerations.
 
 namespace throng {

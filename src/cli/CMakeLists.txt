@@ -1,7 +1,6 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-file(GLOB console_sources CONFIGURE_DEPENDS console/*.cpp)
-add_executable(throng ${sources} ${console_sources})
+add_executable(throng ${sources})
 target_link_libraries(throng PRIVATE throng_compiler throng_reference throng_runtime throng_importer throng_report throng_exporter
                                      throng_viewer CLI11::CLI11)
 

@@ -49,6 +49,11 @@ struct ClusterArguments {
   }
 };
 
+std::string describe_unlisted_runs(const ClusterStatus& status) {
+  return fmt::format("the nodes hold {} runs that the run list lacks; add them with `throng cluster recover`",
+                     status.unlisted_run_count);
+}
+
 void execute_up(const std::string& directory, const LocalClusterConfig& requested) {
   const LocalClusterConfig config = start_cluster(directory, requested);
   spdlog::info(
@@ -57,7 +62,6 @@ void execute_up(const std::string& directory, const LocalClusterConfig& requeste
   if (const ClusterStatus status = ClusterClient(get_cluster_url(config)).get_status();
       status.unlisted_run_count > 0)
     spdlog::warn("{}", describe_unlisted_runs(status));
-  spdlog::info("the URL opens the console in a browser");
   fmt::print("{}\n", get_cluster_url(config));
 }
 
@@ -77,6 +81,14 @@ json describe_processes(const std::string& directory) {
                          {"command", process.command}});
   }
   return processes;
+}
+
+std::string describe_unconfirmed_status(const ClusterStatus& status) {
+  if (status.awaited_nodes.empty()) return "the leader is loading a run, or is not confirmed by etcd";
+  return fmt::format(
+      "nodes {} have not answered since the coordinators started or etcd lost data; start them, or run "
+      "`throng cluster drain --lost` for those whose disks are lost",
+      fmt::join(status.awaited_nodes, ", "));
 }
 
 void print_leader_status(const ClusterStatus& status) {
@@ -158,11 +170,10 @@ ordered_json make_list_row(const std::string& url, const RunStatus& run,
                       {"openings", fmt::to_string(fmt::join(definition.added_openings, " "))},
                       {"name", run.labels.name},
                       {"owner", run.labels.owner},
-                      {"submitted", format_unix_time(run.submit_unix_time_us)},
-                      {"variant", definition.variant}};
+                      {"submitted", format_unix_time(run.submit_unix_time_us)}};
   if (!known_definition) row["world"] = nullptr;
   if (!known_definition || definition.is_inferred())
-    row["seed"] = row["closures"] = row["openings"] = row["variant"] = nullptr;
+    row["seed"] = row["closures"] = row["openings"] = nullptr;
   return row;
 }
 
@@ -275,12 +286,12 @@ void execute_recover(const ClusterArguments& arguments) {
 }
 
 void execute_cancel(const RunUrl& url) {
-  ClusterClient(url.cluster_url).cancel_run(parse_run_id(url.run_id));
+  ClusterClient(url.cluster_url).send_request("POST", "/runs/" + url.run_id + "/cancel");
 }
 
 void execute_delete(const RunUrl& url) {
   ClusterClient client(url.cluster_url);
-  client.delete_run(parse_run_id(url.run_id));
+  client.send_request("DELETE", "/runs/" + url.run_id);
   try {
     for (const std::string& message : client.get_status().removal_blockers) spdlog::warn("{}", message);
   } catch (const UnavailableError& error) {

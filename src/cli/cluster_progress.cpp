@@ -1,6 +1,5 @@
 #include "cli/cluster_progress.h"
 
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <set>
@@ -13,7 +12,10 @@
 namespace throng {
 namespace {
 
+constexpr auto kStallReportInterval = std::chrono::seconds(10);
 constexpr auto kPollInterval = std::chrono::milliseconds(100);
+/// Long enough for an operator to restart the coordinators.
+constexpr auto kUnavailableTimeout = std::chrono::seconds(120);
 
 constexpr auto kForecastInterval = std::chrono::seconds(2);
 constexpr auto kDiskCheckInterval = std::chrono::seconds(60);
@@ -136,7 +138,7 @@ void announce_run(ClusterClient& client, RunId run, bool is_waiting) {
       display.show_status(client, status);
       if (has_run_finished(status)) return warn_of_late_events(client.get_run_url(run));
     } catch (const UnavailableError& error) {
-      if (Clock::now() - last_response_time > kMaxUnavailableTime) throw;
+      if (Clock::now() - last_response_time > kUnavailableTimeout) throw;
       spdlog::warn("{}", error.what());
     }
   }
@@ -150,19 +152,6 @@ std::optional<double> sum_available_bytes(const ClusterStatus& status) {
       bytes = bytes.value_or(0) + static_cast<double>(node.available_disk_bytes);
   }
   return bytes;
-}
-
-std::string describe_unlisted_runs(const ClusterStatus& status) {
-  return fmt::format("the nodes hold {} runs that the run list lacks; add them with `throng cluster recover`",
-                     status.unlisted_run_count);
-}
-
-std::string describe_unconfirmed_status(const ClusterStatus& status) {
-  if (status.awaited_nodes.empty()) return "the leader is loading a run, or is not confirmed by etcd";
-  return fmt::format(
-      "nodes {} have not answered since the coordinators started or etcd lost data; start them, or run "
-      "`throng cluster drain --lost` for those whose disks are lost",
-      fmt::join(status.awaited_nodes, ", "));
 }
 
 std::string describe_wait(const RunStatus& status) {

@@ -9,13 +9,6 @@
 
 namespace throng {
 
-/// A command that waits for a run fails if the cluster does not answer for this long, in which an operator
-/// can restart the coordinators.
-inline constexpr auto kMaxUnavailableTime = std::chrono::seconds(120);
-
-/// A running run that commits nothing for this long is reported as waiting.
-inline constexpr auto kStallReportInterval = std::chrono::seconds(10);
-
 /// run_local_cluster, with progress on standard error.
 void complete_local_run(const std::filesystem::path& directory, const LocalRunOptions& options);
 
@@ -25,10 +18,6 @@ void announce_run(ClusterClient& client, RunId run, bool is_waiting);
 
 /// Nodes of one machine count as one disk, whatever hosts they are labelled as. Absent without a live node.
 std::optional<double> sum_available_bytes(const ClusterStatus& status);
-
-/// Why `status` has unlisted runs, and why it is not confirmed; each with the remedy.
-std::string describe_unlisted_runs(const ClusterStatus& status);
-std::string describe_unconfirmed_status(const ClusterStatus& status);
 
 /// Such as "waiting for node 3: fsync of tick 120".
 std::string describe_wait(const RunStatus& status);

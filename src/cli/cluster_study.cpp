@@ -4,7 +4,6 @@
 
 #include <csignal>
 #include <map>
-#include <set>
 #include <thread>
 
 #include "base/stop_signals.h"
@@ -26,6 +25,14 @@ constexpr auto kWaitReportInterval = std::chrono::seconds(10);
 constexpr auto kUnavailableTimeout = std::chrono::minutes(10);
 constexpr auto kCleanupTimeout = std::chrono::seconds(30);
 
+/// The last tick up to which both have the same states.
+Tick find_last_shared_tick(const RunDefinition& baseline, const RunDefinition& variant) {
+  const auto [baseline_event, variant_event] = std::ranges::mismatch(baseline.events, variant.events);
+  return std::min({baseline_event == baseline.events.end() ? kNoTick : baseline_event->tick,
+                   variant_event == variant.events.end() ? kNoTick : variant_event->tick,
+                   baseline.last_tick});
+}
+
 /// Every step may be repeated after an UnavailableError, because the runs' IDs are chosen here.
 class ClusterStudy {
  public:
@@ -43,7 +50,7 @@ class ClusterStudy {
         success_time = Clock::now();
       } catch (const UnavailableError& error) {
         if (Clock::now() - success_time > kUnavailableTimeout) throw;
-        uploaded_worlds_.clear();
+        needs_world_ = true;
         report_wait(error.what());
       }
       std::this_thread::sleep_for(kPollInterval);
@@ -69,7 +76,7 @@ class ClusterStudy {
     for (auto& [index, run] : runs_) {
       if (DeferredSignals::has_received_signal()) return;
       if (run.stage == Stage::kNew && choose_origin(index, run.request)) run.stage = Stage::kRequested;
-      if (run.stage == Stage::kRequested) submit_run(index, run);
+      if (run.stage == Stage::kRequested) submit_run(run);
     }
     for (auto entry = runs_.begin(); entry != runs_.end() && !DeferredSignals::has_received_signal();) {
       auto& [index, run] = *entry;
@@ -78,12 +85,8 @@ class ClusterStudy {
       if (is_obsolete) delete_run(run);
       entry = is_obsolete ? runs_.erase(entry) : std::next(entry);
     }
-    // A cluster drops a world file with its last run.
-    std::erase_if(uploaded_worlds_, [&](const StudyWorld* world) {
-      return std::ranges::none_of(runs_, [&](const auto& entry) {
-        return entry.second.stage >= Stage::kSubmitted && &study_.get_world(entry.first) == world;
-      });
-    });
+    // A cluster drops the world file with its last run.
+    needs_world_ |= runs_.empty();
   }
 
   void update_stages() {
@@ -113,15 +116,13 @@ class ClusterStudy {
 
   /// Makes `request` a fork of its baseline if they share ticks. False while that has not committed them.
   bool choose_origin(size_t index, RunRequest& request) const {
-    if (const size_t baseline_index = study_.get_baseline_run(index);
-        baseline_index != index && &study_.get_world(index) == &study_.get_world(baseline_index)) {
+    if (const size_t baseline_index = study_.get_baseline_run(index); baseline_index != index) {
       const ListedRun& baseline = runs_.at(baseline_index);
-      Tick tick = std::min(request.definition.find_first_changed_tick(baseline.request.definition),
-                           request.definition.last_tick);
+      Tick tick = find_last_shared_tick(baseline.request.definition, request.definition);
       // Whether a run ends at its last tick depends on the later events, so that tick is not shared.
       if (baseline.stage >= Stage::kFinished)
         tick = std::min(tick, std::max<Tick>(baseline.committed_tick_count, 2) - 2);
-      tick -= tick % study_.get_world(index).grid.interval_ticks;
+      tick -= tick % study_.get_grid().interval_ticks;
       if (tick > 0) {
         if (tick + 1 >= baseline.committed_tick_count) return false;
         request.fork = ForkOrigin{{baseline.request.run}, tick};
@@ -141,11 +142,10 @@ class ClusterStudy {
                [](const auto& entry) { return entry.second.stage < Stage::kSubmitted; });
   }
 
-  void submit_run(size_t index, ListedRun& run) {
-    const StudyWorld& world = study_.get_world(index);
+  void submit_run(ListedRun& run) {
     client_.submit_run(run.request,
-                       uploaded_worlds_.contains(&world) ? ByteSpan() : world.world->get_file().get_bytes());
-    uploaded_worlds_.insert(&world);
+                       needs_world_ ? study_.get_plan().world->get_file().get_bytes() : ByteSpan());
+    needs_world_ = false;
     run.stage = Stage::kSubmitted;
     if (run.request.fork) run.committed_tick_count = run.request.fork->tick + 1;
   }
@@ -154,10 +154,9 @@ class ClusterStudy {
     const std::unique_ptr<RunReader> reader = open_run(client_.get_run_url(run.request.run));
     const EvacuationReport report = build_evacuation_report(*reader);
     if (!report.is_finished) throw UnavailableError("the leader has not loaded the end of a finished run");
-    const StudyWorld& world = study_.get_world(index);
-    study_.add_result(
-        index, report, build_measurement_history(*reader, report.last_tick).sum_periods(),
-        summarize_density(*reader, world.coverage, report.last_tick, world.grid.interval_ticks));
+    study_.add_result(index, report,
+                      summarize_density(*reader, study_.get_coverage(), report.last_tick,
+                                        study_.get_grid().interval_ticks));
     run.committed_tick_count = report.last_tick + 1;
     run.stage = Stage::kRead;
   }
@@ -192,7 +191,7 @@ class ClusterStudy {
   /// By the study's run number. A baseline stays until all its variants are submitted.
   std::map<size_t, ListedRun> runs_;
   size_t next_run_ = 0;
-  std::set<const StudyWorld*> uploaded_worlds_;
+  bool needs_world_ = true;
   Clock::time_point report_time_ = Clock::now();
 };
 

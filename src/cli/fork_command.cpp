@@ -3,7 +3,6 @@
 #include "cli/cluster_options.h"
 #include "cli/cluster_progress.h"
 #include "cli/command.h"
-#include "cli/number_options.h"
 #include "cli/progress.h"
 #include "cli/read_options.h"
 #include "cli/run_cache.h"
@@ -18,51 +17,21 @@ namespace {
 
 struct ForkArguments {
   std::string run;
-  /// The value of --tick, or else the last tick that the fork shares with the parent; kNoTick if none.
-  Tick tick = kNoTick;
+  Tick tick = 0;
   EventOptions events;
-  std::optional<std::string> variant;
-  /// The fork's.
-  RunDefinition definition;
   std::string output_directory;
   LocalRunOptions options;
   RunLabels labels;
   bool is_waiting = false;
 };
 
-/// The last tick of `parent` from which a fork with `definition` can start now.
-Tick choose_fork_tick(RunReader& parent, const RunDefinition& definition) {
-  const RunProgress progress = parent.get_progress();
-  // Whether a run ends at its last tick depends on the later events, so that tick is not shared.
-  const Tick last_tick = std::max<Tick>(progress.committed_tick_count, 2) - 2;
-  return std::min(definition.find_first_changed_tick(parent.get_definition()), last_tick);
-}
-
-/// Sets the definition of `arguments`, and its tick unless that is given.
-void define_fork(RunReader& parent, ForkArguments& arguments) {
-  RunDefinition& definition = arguments.definition = parent.get_definition();
-  if (arguments.variant) {
-    apply_variant(definition, find_variant(read_run_variants(arguments.run, definition), *arguments.variant));
-    if (arguments.tick == kNoTick) arguments.tick = choose_fork_tick(parent, definition);
-    if (const Tick tick = definition.find_first_changed_tick(parent.get_definition());
-        tick < arguments.tick) {
-      throw InputError("--tick {} is too late: the variant '{}' differs from the parent after tick {}",
-                       arguments.tick, definition.variant, tick);
-    }
-  }
+RunDefinition make_fork_definition(RunReader& parent, const ForkArguments& arguments) {
+  RunDefinition definition = parent.get_definition();
   add_events(definition, parent.get_catalog(), arguments.events, arguments.tick);
-  if (arguments.tick == kNoTick) {
-    // A queued parent has nothing to share, so the fork is a whole run of its world.
-    if (is_run_url(arguments.run) && arguments.output_directory.empty() &&
-        parent.get_progress().committed_tick_count == 0)
-      return;
-    arguments.tick = choose_fork_tick(parent, definition);
-  }
-  // Throws for a tick that is not committed, and for a parent without states.
-  parent.get_layout(arguments.tick);
   if (!definition.has_same_states(parent.get_definition(), arguments.tick)) {
     throw InputError("a fork at tick {} cannot close anything earlier, or open it", arguments.tick);
   }
+  return definition;
 }
 
 HistoryBatch read_history_part(RunReader& reader, Tick first_tick, Tick end_tick) {
@@ -91,7 +60,8 @@ void fork_directory(RunReader& parent, const ForkArguments& arguments) {
   }
   const RunManifest parent_manifest = read_run_manifest(arguments.run);
   const std::shared_ptr<const World> world = open_run_world(arguments.run, parent_manifest.definition);
-  RunManifest manifest{generate_run_id(), arguments.definition, {{parent_manifest.run, arguments.tick}}};
+  RunManifest manifest{
+      generate_run_id(), make_fork_definition(parent, arguments), {{parent_manifest.run, arguments.tick}}};
   manifest.retained_tick_count = parent.get_progress().retained_tick_count;
   for (const Ancestor& ancestor : parent_manifest.ancestors) {
     manifest.ancestors.push_back({ancestor.run, std::min(ancestor.last_shared_tick, arguments.tick)});
@@ -111,7 +81,7 @@ void fork_directory(RunReader& parent, const ForkArguments& arguments) {
 void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
   const RunUrl url = parse_run_url(arguments.run);
   ClusterClient client(url.cluster_url);
-  const RunDefinition& definition = arguments.definition;
+  const RunDefinition definition = make_fork_definition(parent, arguments);
   check_definition_size(definition);
   if (!arguments.output_directory.empty()) {
     spdlog::info(
@@ -125,24 +95,22 @@ void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
                          *open_run_world(arguments.run, definition));
     return complete_local_run(arguments.output_directory, arguments.options);
   }
-  RunRequest request{.run = generate_run_id(),
-                     .definition = definition,
-                     .options = arguments.options.run,
-                     .labels = arguments.labels};
-  if (arguments.tick != kNoTick) request.fork = ForkOrigin{{parse_run_id(url.run_id)}, arguments.tick};
+  const RunRequest request{.run = generate_run_id(),
+                           .definition = definition,
+                           .options = arguments.options.run,
+                           .fork = ForkOrigin{{parse_run_id(url.run_id)}, arguments.tick},
+                           .labels = arguments.labels};
   client.submit_run(request, {});
   announce_run(client, request.run, arguments.is_waiting);
 }
 
-void run_fork_command(ForkArguments& arguments) {
-  if (arguments.tick == kNoTick && !arguments.variant && arguments.events.closures.empty() &&
-      arguments.events.openings.empty())
-    throw InputError("--tick is required without --variant, --close or --open");
+void run_fork_command(const ForkArguments& arguments) {
   check_local_run_options(arguments.options);
   if (!arguments.output_directory.empty()) check_output_directory(arguments.output_directory);
   const auto parent = open_run(arguments.run);
   check_model_version(parent->get_definition());
-  define_fork(*parent, arguments);
+  // Throws for a tick that is not committed, and for a parent without states.
+  parent->get_layout(arguments.tick);
   (is_run_url(arguments.run) ? fork_live_run : fork_directory)(*parent, arguments);
   if (!arguments.output_directory.empty()) fill_run_cache(arguments.output_directory);
 }
@@ -150,13 +118,10 @@ void run_fork_command(ForkArguments& arguments) {
 void add_fork_command(CLI::App& app) {
   const auto arguments = std::make_shared<ForkArguments>();
   LocalRunOptions& options = arguments->options;
-  CLI::App& command = *app.add_subcommand(
-      "fork", "Continue a run from a committed tick, as a variant, or with something closed or opened");
+  CLI::App& command =
+      *app.add_subcommand("fork", "Continue a run from a committed tick, with something closed or opened");
   add_run_argument(command, arguments->run);
-  add_integer_option(
-      command, "--tick", arguments->tick,
-      "A committed tick (default: the last that --variant, or events with a time, leave unchanged)");
-  add_variant_option(command, arguments->variant);
+  add_tick_option(command, arguments->tick);
   add_event_options(command, arguments->events, "at --tick");
   command.add_option("--output", arguments->output_directory,
                      "The fork's output directory; without it, a fork of a URL runs on that cluster");

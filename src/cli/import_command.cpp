@@ -36,9 +36,8 @@ void add_import_command(CLI::App& app) {
   command->add_option("--output", options->output_directory, "Output directory")
       ->type_name("DIR")
       ->required();
-  CLI::Option* agents =
-      add_integer_option(*command, "--agents", options->osm.agent_count,
-                         "Births in all, or 0 for the map alone; by default one per 50 m2 of walkable area");
+  CLI::Option* agents = add_integer_option(*command, "--agents", options->osm.agent_count,
+                                           "Births in all; by default one per 50 m2 of walkable area");
   add_integer_option(*command, "--vehicles", options->osm.vehicle_count,
                      "Cars among the agents, by default 1%; or beside --population");
   CLI::Option* population =
@@ -67,14 +66,6 @@ void add_import_command(CLI::App& app) {
           "The side to which traffic keeps; by default, as the map shows")
       ->transform(CLI::IsMember({"left", "right"}, CLI::ignore_case))
       ->type_name("SIDE");
-  CLI::Option* clip = command
-                          ->add_option("--clip", options->osm.clip_path,
-                                       "Cut the map around the polygons of this file, in degrees")
-                          ->type_name("FILE");
-  command->add_option("--margin", options->osm.margin_m, "How far outside the polygons the map is cut")
-      ->type_name("METRES")
-      ->capture_default_str()
-      ->needs(clip);
   command->callback([options] { run_import(*options); });
 }
 

@@ -20,7 +20,6 @@ struct InspectArguments {
   std::string run;
   Tick tick = 0;
   std::optional<ScenarioBox> box;
-  bool has_persons = false;
 };
 
 void print_digests(RunReader& reader, const InspectArguments& /*arguments*/) {
@@ -37,10 +36,9 @@ void print_digests(RunReader& reader, const InspectArguments& /*arguments*/) {
 }
 
 void print_agents(RunReader& reader, const InspectArguments& arguments) {
-  const std::vector<Entity> agents =
-      AgentSelection(reader, arguments.box).read_agents(arguments.tick, arguments.has_persons);
-  fmt::print("{}{}\n", AgentTableWriter::kHeader, arguments.has_persons ? ",persons,carrier" : "");
-  AgentTableWriter(reader.get_catalog_header(), arguments.has_persons).write_rows(stdout, agents);
+  const std::vector<Entity> agents = AgentSelection(reader, arguments.box).read_agents(arguments.tick);
+  fmt::print("{}\n", AgentTableWriter::kHeader);
+  AgentTableWriter(reader.get_catalog_header()).write_rows(stdout, agents);
 }
 
 /// Null if this program cannot use the run's world: a stored run stays readable without it.
@@ -102,8 +100,6 @@ void add_inspect_commands(CLI::App& app) {
   CLI::App& read_command = add_command("read", "Print the agents of one tick as CSV", print_agents);
   add_tick_option(read_command, arguments->tick);
   add_box_option(read_command, arguments->box);
-  read_command.add_flag("--persons", arguments->has_persons,
-                        "Add the origins, buses and cabins, and the columns persons and carrier");
   add_tick_option(add_command("regions", "Print the regions of one tick as CSV", print_regions),
                   arguments->tick);
   add_command("stats", "Print a run's commit times and resource use as JSON", print_statistics);

@@ -4,11 +4,8 @@
 #include <regex>
 #include <set>
 
-#include "base/stop_signals.h"
 #include "exporter/agent_table.h"
-#include "exporter/geopackage/result_layers.h"
 #include "exporter/trajectory_writer.h"
-#include "query/series/series_text.h"
 #include "report/html.h"
 #include "storage/run_directory.h"
 
@@ -40,8 +37,8 @@ bool starts_with_pattern(std::string_view text, const std::regex& pattern) {
   return std::regex_search(text.begin(), text.end(), pattern, std::regex_constants::match_continuous);
 }
 
-/// Whether `text`, the start of a file, has the head that `export`, `series`, `report` or `compare` writes.
-/// Inputs may contain any word, and share the extensions .json, .geojson and .csv.
+/// Whether `text`, the start of a file, has the head that `export`, `report` or `compare` writes. Inputs may
+/// contain any word, and share the extensions .json, .geojson and .csv.
 bool is_earlier_output(std::string_view text) {
   // Only a new study could write its page again.
   if (text.starts_with(fmt::format("{}<title>Study: ", kPageHead))) return false;
@@ -53,15 +50,8 @@ bool is_earlier_output(std::string_view text) {
                                "{\"type\":\"FeatureCollection\",\"features\":[\n]"};
   if (std::ranges::any_of(heads, [&](const std::string& head) { return text.starts_with(head); }))
     return true;
-  for (const SeriesTable& table : list_series_tables()) {
-    for (const SeriesFormat format : {SeriesFormat::kCsv, SeriesFormat::kJson}) {
-      if (text.starts_with(format_series_head(table, format))) return true;
-    }
-  }
   // The first page of a database holds its schema.
-  if (text.starts_with("SQLite format 3"))
-    return text.find(kTrajectoryTableSchema) != std::string_view::npos ||
-           text.find(kGeoPackageMarker) != std::string_view::npos;
+  if (text.starts_with("SQLite format 3")) return text.find(kTrajectoryTableSchema) != std::string_view::npos;
   // A report or comparison as text. Its first line names the seed, unlike that of notes that quote one.
   static const std::regex kTablePattern(R"(\n\nMeasure +(Value|A +B +B - A)\nEvacuation time \(s\) )");
   if (const size_t table = text.find("\n\nMeasure "); table != std::string_view::npos)
@@ -93,20 +83,6 @@ fs::path resolve_output_file(const std::string& path) {
         "it first",
         path);
   return file;
-}
-
-void write_output_file(const fs::path& path, const std::function<void(const fs::path&)>& write) {
-  FileSystem& file_system = get_system_file_system();
-  const TemporaryFile file(path);
-  file_system.create_file(file.get_path());
-  write(file.get_path());
-  file_system.sync_file(file.get_path());
-  file.replace_target();
-  file_system.sync_file(path);
-}
-
-uint64_t get_max_output_size(const fs::path& path) {
-  return get_system_file_system().get_available_bytes(path) / 2;
 }
 
 }  // namespace throng

@@ -15,6 +15,7 @@ namespace {
 constexpr std::chrono::milliseconds kTerminalInterval{250};
 constexpr std::chrono::milliseconds kLogInterval{5000};
 constexpr std::chrono::seconds kLockTimeout{1};
+constexpr std::chrono::seconds kForecastRateWindow{30};
 
 std::string format_duration(double seconds) {
   if (seconds < 100) return fmt::format("{:.0f} s", seconds);
@@ -47,12 +48,11 @@ ProgressLine::~ProgressLine() {
 void ProgressLine::update_progress(Tick tick, uint64_t agent_count, size_t region_count,
                                    const std::optional<RunForecast>& forecast) {
   latest_ = {Clock::now(), tick, agent_count, region_count};
-  if (!first_) {
-    first_ = printed_ = latest_;
-    estimator_.add_sample(latest_.time, tick);
-  }
+  if (!first_) first_ = printed_ = latest_;
   if (!line_.is_due()) return;
-  estimator_.add_sample(latest_.time, tick);
+  recent_samples_.push_back(printed_);
+  while (recent_samples_.size() > 1 && latest_.time - recent_samples_.front().time > kForecastRateWindow)
+    recent_samples_.pop_front();
   line_.print_text(format_sample(printed_, forecast ? format_forecast(*forecast) : ""), false);
   printed_ = latest_;
 }
@@ -69,8 +69,11 @@ std::string ProgressLine::format_sample(const Sample& start, const std::string& 
 }
 
 std::string ProgressLine::format_forecast(const RunForecast& forecast) const {
-  const std::optional<RemainingTimeEstimator::Estimate> end = estimator_.estimate_end(forecast);
-  return end ? fmt::format(" of about {} ({} left)", end->tick, format_duration(end->remaining_seconds)) : "";
+  const std::optional<RunForecast::End> end = forecast.predict_end();
+  const double rate = measure_rate(recent_samples_.front());
+  if (!end || end->tick <= latest_.tick || rate <= 0) return "";
+  return fmt::format(" of about {} ({} left)", end->tick,
+                     format_duration((end->tick - latest_.tick) * end->get_mean_load_share() / rate));
 }
 
 std::function<void(const ReferenceSimulation&)> make_progress_observer(

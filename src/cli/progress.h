@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -54,7 +55,8 @@ class ProgressLine {
   std::optional<Sample> first_;
   Sample printed_;
   Sample latest_;
-  RemainingTimeEstimator estimator_;
+  /// The printed samples whose rate the forecast uses.
+  std::deque<Sample> recent_samples_;
 };
 
 class ReferenceSimulation;

@@ -39,15 +39,6 @@ void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box) {
       ->type_name("X0,Y0,Z0,X1,Y1,Z1");
 }
 
-CLI::Option* add_period_options(CLI::App& command, PeriodRequest& periods) {
-  add_integer_option(command, "--from", periods.first_tick, "The first tick (default: 0)");
-  add_integer_option(command, "--to", periods.last_tick, "The last tick (default: the last committed)");
-  return add_integer_option(
-             command, "--interval", periods.interval_seconds,
-             fmt::format("The seconds in a period (default: {})", kDefaultSeriesIntervalSeconds))
-      ->check(CLI::Range(uint32_t{1}, UINT32_MAX));
-}
-
 CLI::Option* add_output_file_option(CLI::App& command, std::filesystem::path& path,
                                     const std::string& description) {
   return command

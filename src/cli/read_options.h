@@ -6,7 +6,6 @@
 #include <string>
 
 #include "base/types.h"
-#include "query/series/time_series.h"
 #include "scenario/coordinate_converter.h"
 
 // Arguments shared by the commands that read a run.
@@ -24,9 +23,6 @@ ScenarioBox parse_box(const std::string& text);
 
 /// Adds --box; `box` stays absent without it.
 void add_box_option(CLI::App& command, std::optional<ScenarioBox>& box);
-
-/// Adds --from, --to and --interval, and returns the last.
-CLI::Option* add_period_options(CLI::App& command, PeriodRequest& periods);
 
 /// Adds --output; `path` receives the result of resolve_output_file.
 CLI::Option* add_output_file_option(CLI::App& command, std::filesystem::path& path,

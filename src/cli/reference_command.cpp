@@ -36,7 +36,6 @@ void add_reference_command(CLI::App& app) {
   const auto arguments = std::make_shared<ReferenceArguments>();
   CLI::App& command = *app.add_subcommand("reference", "Run a scenario in one process, without a cluster");
   add_scenario_options(command, arguments->scenario)->required();
-  add_variant_option(command, arguments->scenario.variant);
   command.add_option("--output", arguments->output_directory, "The run's output directory")->required();
   add_thread_option(command, arguments->thread_count);
   command.add_flag("--digests-only", arguments->is_digests_only, "Store digests and counts, but no states");

@@ -6,7 +6,6 @@
 #include "base/terminal_text.h"
 #include "cli/command.h"
 #include "cli/read_options.h"
-#include "cli/run_follower.h"
 #include "report/run_pages.h"
 #include "report/run_tables.h"
 #include "runtime/open_run.h"
@@ -21,7 +20,6 @@ struct ReportArguments {
   std::string format;
   /// Empty for standard output.
   std::filesystem::path output_path;
-  bool is_waiting = false;
 };
 
 /// Without a flag, the output file's extension decides, and a terminal gets text.
@@ -45,25 +43,18 @@ void write_result(const ReportArguments& arguments, const std::string& text) {
   }
 }
 
-struct ReadRun {
-  std::unique_ptr<RunReader> reader;
-  EvacuationReport evacuation;
-  std::optional<FollowedDensity> density;
-};
-
-ReadRun read_run(const std::string& run, bool is_waiting) {
-  std::optional<FollowedDensity> density = is_waiting ? follow_run(run) : std::nullopt;
+std::pair<std::unique_ptr<RunReader>, EvacuationReport> read_run(const std::string& run) {
   const bool is_live = is_run_live(run);
   std::unique_ptr<RunReader> reader = open_run(run);
   EvacuationReport report = build_evacuation_report(*reader);
   report.is_live = is_live;
-  return {std::move(reader), std::move(report), std::move(density)};
+  return {std::move(reader), std::move(report)};
 }
 
 std::string format_report(const ReportArguments& arguments) {
   const std::string format = choose_format(arguments);
-  auto [reader, evacuation, density] = read_run(arguments.run, arguments.is_waiting);
-  const RunAnalysis analysis = analyze_run(*reader, std::move(evacuation), 0, false, std::move(density));
+  auto [reader, evacuation] = read_run(arguments.run);
+  const RunAnalysis analysis = analyze_run(*reader, std::move(evacuation));
   if (format == "json") return analysis.document.dump(2) + "\n";
   if (format == "csv") return convert_to_csv(analysis.document, false);
   return format == "html" ? render_report_page(analysis)
@@ -72,16 +63,11 @@ std::string format_report(const ReportArguments& arguments) {
 
 std::string format_run_comparison(const ReportArguments& arguments) {
   const std::string format = choose_format(arguments);
-  // An error in one argument must not wait for the other run.
-  if (arguments.is_waiting) {
-    for (const std::string& run : {arguments.run, arguments.other_run}) open_run(run);
-  }
-  auto future_b = std::async(std::launch::async, read_run, arguments.other_run, arguments.is_waiting);
-  auto [reader_a, report_a, density_a] = read_run(arguments.run, arguments.is_waiting);
-  auto [reader_b, report_b, density_b] = future_b.get();
+  auto future_b = std::async(std::launch::async, read_run, arguments.other_run);
+  auto [reader_a, report_a] = read_run(arguments.run);
+  auto [reader_b, report_b] = future_b.get();
   const RunComparison comparison =
-      compare_runs({reader_a.get(), reader_b.get()}, {std::move(report_a), std::move(report_b)},
-                   {std::move(density_a), std::move(density_b)});
+      compare_runs({reader_a.get(), reader_b.get()}, {std::move(report_a), std::move(report_b)});
   if (format == "json") return comparison.document.dump(2) + "\n";
   if (format == "csv") return convert_to_csv(comparison.document, true);
   return format == "html" ? render_comparison_page(comparison)
@@ -98,8 +84,6 @@ void add_output_options(CLI::App& command, ReportArguments& arguments) {
   }
   add_output_file_option(command, arguments.output_path,
                          "Write this file (.html, .json, .csv or .txt) instead of standard output");
-  command.add_flag("--wait", arguments.is_waiting,
-                   "Wait until the computation has ended, and read its ticks meanwhile");
 }
 
 void add_report_commands(CLI::App& app) {

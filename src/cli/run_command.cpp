@@ -53,8 +53,6 @@ void add_run_command(CLI::App& app) {
   LocalRunOptions& options = arguments->options;
   CLI::App& command = *app.add_subcommand("run", "Run a scenario on a local cluster");
   add_scenario_options(command, arguments->scenario);
-  add_upload_option(command, arguments->scenario);
-  add_variant_option(command, arguments->scenario.variant);
   command.add_option("--output", arguments->output_directory, "The run's output directory");
   add_retention_option(command, options.run);
   // The options so far define the run, and a definition never changes.

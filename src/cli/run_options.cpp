@@ -13,10 +13,8 @@
 #include "model/model.h"
 #include "query/closure_intervals.h"
 #include "runtime/open_run.h"
-#include "scenario/input_file.h"
 #include "scenario/scenario_limits.h"
 #include "scenario/text.h"
-#include "world/variants.h"
 
 namespace throng {
 namespace {
@@ -39,8 +37,11 @@ std::pair<std::string, Tick> parse_event(std::string_view option, const std::str
 
 /// The end of an error message: the most similar ID that can be closed, or else some exits.
 std::string suggest_closable(const Catalog& catalog, std::string_view id) {
+  using Kind = Catalog::Shape::Kind;
   std::vector<std::string_view> ids;
-  for (const uint32_t shape : list_closable_shapes(catalog)) ids.push_back(catalog.shapes[shape].id);
+  for (const Catalog::Shape& shape : catalog.shapes) {
+    if (shape.kind != Kind::kLevel && shape.kind != Kind::kZone) ids.push_back(shape.id);
+  }
   if (std::string suggestion = suggest_spelling(id, ids); !suggestion.empty()) return suggestion;
   const auto exit_ids =
       std::span(catalog.exit_ids).first(std::min(catalog.exit_ids.size(), kMaxListedExitCount));
@@ -48,35 +49,15 @@ std::string suggest_closable(const Catalog& catalog, std::string_view id) {
                      exit_ids.size() < catalog.exit_ids.size() ? " and more" : "");
 }
 
-const VariantSpec& find_variant_spec(const Scenario& scenario, std::string_view id) {
-  std::vector<Variant> others;
-  for (const VariantSpec& variant : scenario.variants) {
-    if (variant.name.id == id) return variant;
-    others.push_back({variant.name.id});
-  }
-  throw make_unknown_variant_error(id, others);
-}
-
 }  // namespace
-
-void add_upload_option(CLI::App& command, ScenarioOptions& options) {
-  command.add_option("--upload-directory", options.upload_directory)->group("");
-}
-
-void add_variant_option(CLI::App& command, std::optional<std::string>& variant) {
-  command
-      .add_option_function<std::string>(
-          "--variant", [&variant](const std::string& id) { variant = id; }, "One of the scenario's variants")
-      ->type_name("ID");
-}
 
 void add_event_options(CLI::App& command, EventOptions& options, std::string_view default_time) {
   for (const auto& [name, verb, values] :
        {std::tuple("--close", "Close", &options.closures), {"--open", "Open", &options.openings}}) {
     command
         .add_option(name, *values,
-                    fmt::format("{} an exit, door, connector, road or shuttle, {} by default (repeatable)",
-                                verb, default_time))
+                    fmt::format("{} an exit, door, connector or road, {} by default (repeatable)", verb,
+                                default_time))
         ->type_name("ID[@SECONDS]")
         ->allow_extra_args(false);
   }
@@ -97,7 +78,6 @@ void add_events(RunDefinition& definition, const Catalog& catalog, const EventOp
   for (const bool is_close : {true, false}) {
     for (const std::string& text : is_close ? options.closures : options.openings) {
       const auto [id, tick] = parse_event(is_close ? "--close" : "--open", text, default_tick);
-      if (tick == kNoTick) throw InputError("--tick is required, because {} has no time", text);
       const auto [begin, end] = events.equal_range(tick);
       if (std::any_of(begin, end,
                       [&](const auto& other) { return other.second == std::pair(id, !is_close); }))
@@ -147,43 +127,19 @@ void warn_of_late_events(const std::string& run) {
 std::string locate_events(const Scenario& scenario) {
   return scenario.events.empty()
              ? ""
-             : scenario.included_files.locate_line(scenario.path, scenario.events.front().line) + ": ";
+             : fmt::format("{}:{}: ", scenario.path.string(), scenario.events.front().line);
 }
 
-PreparedRun prepare_baseline(const Scenario& scenario, const ScenarioOptions& options, ThreadPool& pool) {
-  PreparedRun run{.events_location = locate_events(scenario)};
-  run.world = compile_cached_world(scenario, pool, run.warnings);
+PreparedRun prepare_run(const ScenarioOptions& options, ThreadPool& pool) {
+  std::vector<std::string> warnings;
+  const Scenario scenario = load_scenario(options.scenario_path);
+  PreparedRun run{.world = compile_cached_world(scenario, pool, warnings),
+                  .events_location = locate_events(scenario)};
+  log_warnings(warnings);
   run.definition = make_run_definition(*run.world);
   run.definition.model_version = kModelVersion;
   run.definition.seed = options.seed.value_or(run.definition.seed);
   run.definition.last_tick = std::min(run.definition.last_tick, options.last_tick.value_or(kNoTick));
-  return run;
-}
-
-PreparedRun prepare_patched_variant(const Scenario& scenario, const VariantSpec& variant,
-                                    const ScenarioOptions& options, ThreadPool& pool) {
-  try {
-    PreparedRun run = prepare_baseline(parse_patched_scenario(scenario, variant), options, pool);
-    apply_variant(run.definition, parse_variants(get_variant_text(run.world->get_file())).at(0));
-    return run;
-  } catch (const InputError& error) {
-    throw InputError("{}: this variant is invalid:\n{}", describe_object(scenario, variant.name),
-                     error.what());
-  }
-}
-
-PreparedRun prepare_run(const ScenarioOptions& options, ThreadPool& pool) {
-  std::optional<UploadScope> scope;
-  if (!options.upload_directory.empty()) scope.emplace(options.upload_directory);
-  const Scenario scenario = load_scenario(options.scenario_path);
-  const VariantSpec* variant = options.variant ? &find_variant_spec(scenario, *options.variant) : nullptr;
-  const bool has_patch = variant != nullptr && variant->has_patch;
-  PreparedRun run = has_patch ? prepare_patched_variant(scenario, *variant, options, pool)
-                              : prepare_baseline(scenario, options, pool);
-  log_warnings(run.warnings);
-  if (variant != nullptr && !has_patch)
-    apply_variant(run.definition,
-                  find_variant(parse_variants(get_variant_text(run.world->get_file())), variant->name.id));
   add_events(run.definition, parse_catalog(run.world->get_catalog_bytes()), options.events);
   return run;
 }

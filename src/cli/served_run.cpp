@@ -4,13 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/cluster_progress.h"
-#include "cli/viewer_services.h"
 #include "query/closure_intervals.h"
 #include "query/run_outcome.h"
 #include "query/tick_replayer.h"
 #include "report/density_accumulator.h"
-#include "report/hazard_results.h"
 #include "runtime/open_run.h"
 #include "storage/run_directory.h"
 
@@ -18,8 +15,6 @@ namespace throng {
 namespace {
 
 constexpr std::chrono::milliseconds kReopenInterval{500};
-/// A run that computes always waits for something, which is shown only after this time without a new tick.
-constexpr std::chrono::seconds kMinShownWaitTime{5};
 /// A larger thinned tick would keep the picture waiting for many seconds.
 constexpr uint64_t kMaxViewedReplayEntityCount = 500'000;
 
@@ -56,7 +51,6 @@ void ServedRun::refresh_reader(bool is_forced) {
 
 void ServedRun::extend_report(Tick tick_count) {
   if (!report_) report_.emplace(reader_->get_catalog_header());
-  if (tick_count > report_tick_count_) advance_time_ = std::chrono::steady_clock::now();
   visit_summaries(
       *reader_, tick_count,
       [&](const TickSummary& summary) {
@@ -78,8 +72,7 @@ std::string ServedRun::get_identity() {
 }
 
 nlohmann::json ServedRun::read_state() {
-  const std::optional<RunStatus> status = find_run_status(location_);
-  const bool is_live = is_run_live(location_, status);
+  const bool is_live = is_run_live(location_);
   const std::lock_guard lock(mutex_);
   // A reader from before the run ended would make it look stopped.
   refresh_reader(!is_live);
@@ -90,12 +83,6 @@ nlohmann::json ServedRun::read_state() {
   nlohmann::json state = convert_outcome_to_json(*report_, reader_->get_definition());
   state["committed_tick_count"] = report_tick_count_;
   state["description"] = describe_outcome(*report_, reader_->get_definition());
-  if (!status) return state;
-  state["name"] = status->labels.name;
-  state["owner"] = status->labels.owner;
-  const bool is_stalled = std::chrono::steady_clock::now() > advance_time_ + kMinShownWaitTime;
-  if (status->state == RunState::kQueued || (is_live && is_stalled && !status->waiting_reason.empty()))
-    state["waiting"] = describe_wait(*status);
   return state;
 }
 
@@ -114,13 +101,6 @@ nlohmann::json ServedRun::read_closures() {
   return closures;
 }
 
-nlohmann::json ServedRun::read_catches() {
-  const std::lock_guard lock(mutex_);
-  refresh_reader(true);
-  extend_report(reader_->get_progress().committed_tick_count);
-  return convert_catches_to_json(report_->hazards.catches, reader_->get_catalog_header());
-}
-
 nlohmann::json ServedRun::read_counts(Tick tick) {
   const std::lock_guard lock(mutex_);
   refresh_reader(false);
@@ -135,22 +115,11 @@ nlohmann::json ServedRun::read_counts(Tick tick) {
   extend_report(tick + 1);
   const TickSummary summary = reader_->get_summaries(tick, 1).at(0);
   const uint64_t removal_count = report_->removals.count_events(tick);
-  const uint64_t caught_count = report_->caught_agents.count_events(tick);
-  const auto count_passages = [&](const std::vector<EventSeries>& passages) {
-    std::vector<uint64_t> counts;
-    for (const EventSeries& events : passages) counts.push_back(events.count_events(tick));
-    return counts;
-  };
-  return {
-      {"tick", tick},
-      {"exit_counts", count_passages(report_->exits)},
-      {"door_counts", count_passages(report_->doors)},
-      {"services", list_service_states(*report_, reader_->get_catalog(), reader_->get_definition(), tick)},
-      {"agent_count", summary.state.agent_count},
-      {"trapped_count", summary.tally.trapped_count},
-      {"removal_count", removal_count},
-      {"caught_agent_count", caught_count},
-      {"unborn_count", report_->scheduled_count - removal_count - caught_count - summary.state.agent_count}};
+  return {{"tick", tick},
+          {"agent_count", summary.state.agent_count},
+          {"trapped_count", summary.tally.trapped_count},
+          {"removal_count", removal_count},
+          {"unborn_count", report_->scheduled_count - removal_count - summary.state.agent_count}};
 }
 
 DensitySummary ServedRun::measure_density(Tick tick) {

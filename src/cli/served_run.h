@@ -25,9 +25,6 @@ class ServedRun {
   /// The responses of the routes `state`, `closures` and `ticks/T/counts` (docs/viewer.md).
   nlohmann::json read_state();
   nlohmann::json read_closures();
-
-  /// The persons that hazards have caught, by time, cell and group.
-  nlohmann::json read_catches();
   nlohmann::json read_counts(Tick tick);
 
   /// The summary of the one sample at `tick`.
@@ -50,8 +47,6 @@ class ServedRun {
   /// Of the first `report_tick_count_` ticks.
   std::optional<EvacuationReport> report_;
   Tick report_tick_count_ = 0;
-  /// When `report_tick_count_` last increased.
-  std::chrono::steady_clock::time_point advance_time_;
   /// Built by the first measure_density.
   std::shared_ptr<const WalkableCoverage> coverage_;
 };

@@ -13,9 +13,7 @@
 #include "report/local_study.h"
 #include "report/study_output.h"
 #include "runtime/process.h"
-#include "scenario/scenario.h"
 #include "storage/run_directory.h"
-#include "world/variants.h"
 
 namespace throng {
 namespace {
@@ -29,7 +27,7 @@ constexpr std::chrono::milliseconds kProgressPollInterval{100};
 
 struct StudyArguments {
   ScenarioOptions scenario;
-  /// Each is one more variant: the ID of one of the scenario, or events that are separated by commas.
+  /// Each is one more variant: its events, separated by commas.
   std::vector<std::string> variants;
   /// Each is "KIND[@SECONDS]".
   std::vector<std::string> closed_kinds;
@@ -57,87 +55,46 @@ EventOptions parse_variant(const Catalog& catalog, const std::string& text) {
 
 /// Returns the kind, and the suffix "@SECONDS".
 std::pair<Kind, std::string> parse_closed_kind(const std::string& text) {
-  const std::map<std::string, Kind> kinds = {{"exit", Kind::kExit},           {"door", Kind::kDoor},
-                                             {"connector", Kind::kConnector}, {"road", Kind::kRoad},
-                                             {"lift", Kind::kLift},           {"shuttle", Kind::kShuttle}};
+  const std::map<std::string, Kind> kinds = {
+      {"exit", Kind::kExit}, {"door", Kind::kDoor}, {"connector", Kind::kConnector}, {"road", Kind::kRoad}};
   const size_t separator = text.find('@');
   const std::string suffix = separator == std::string::npos ? "@0" : text.substr(separator);
   const auto kind = kinds.find(text.substr(0, separator));
   if (kind == kinds.end() || !convert_to_number<double>(suffix.substr(1)))
-    throw InputError(
-        "--close-each {}: expected exit, door, connector, road, lift or shuttle, and optionally @SECONDS",
-        text);
+    throw InputError("--close-each {}: expected exit, door, connector or road, and optionally @SECONDS",
+                     text);
   return {kind->second, suffix};
 }
 
-/// The ID of one of the scenario's variants, or else events.
-struct VariantRequest {
-  const VariantSpec* variant = nullptr;
-  EventOptions events;
-};
-
-std::vector<VariantRequest> list_variant_requests(const StudyArguments& arguments, const Scenario& scenario,
-                                                  const Catalog& catalog) {
-  std::vector<VariantRequest> requests;
+std::vector<EventOptions> list_variants(const StudyArguments& arguments, const Catalog& catalog) {
+  std::vector<EventOptions> variants;
   if (const EventOptions& events = arguments.scenario.events;
       !events.closures.empty() || !events.openings.empty())
-    requests.push_back({.events = events});
-  for (const std::string& text : arguments.variants) {
-    const auto variant =
-        std::ranges::find(scenario.variants, text, [](const VariantSpec& spec) { return spec.name.id; });
-    requests.push_back(variant != scenario.variants.end()
-                           ? VariantRequest{&*variant}
-                           : VariantRequest{.events = parse_variant(catalog, text)});
-  }
+    variants.push_back(events);
+  for (const std::string& variant : arguments.variants) variants.push_back(parse_variant(catalog, variant));
   for (const std::string& text : arguments.closed_kinds) {
     const auto [kind, suffix] = parse_closed_kind(text);
-    const size_t previous_count = requests.size();
+    const size_t previous_count = variants.size();
     for (const Catalog::Shape& shape : catalog.shapes) {
-      if (shape.kind == kind) requests.push_back({.events = {{shape.id + suffix}}});
+      if (shape.kind == kind) variants.push_back({{shape.id + suffix}});
     }
-    if (requests.size() == previous_count) throw InputError("--close-each {}: the scenario has none", text);
+    if (variants.size() == previous_count) throw InputError("--close-each {}: the scenario has none", text);
   }
-  if (!requests.empty()) return requests;
-  for (const VariantSpec& variant : scenario.variants) requests.push_back({&variant});
-  if (requests.empty()) {
-    throw InputError(
-        "a study needs a variant: add 'variants' to the scenario, or pass --close, --open, --variant or "
-        "--close-each");
-  }
-  return requests;
+  if (variants.empty())
+    throw InputError("a study needs a variant: pass --close, --open, --variant or --close-each");
+  return variants;
 }
 
 StudyPlan make_plan(const StudyArguments& arguments) {
+  ScenarioOptions baseline_options = arguments.scenario;
+  baseline_options.events = {};
   ThreadPool pool(arguments.thread_count);
-  spdlog::info("compiling {}", arguments.scenario.scenario_path);
-  const Scenario scenario = load_scenario(arguments.scenario.scenario_path);
-  const PreparedRun prepared = prepare_baseline(scenario, arguments.scenario, pool);
-  log_warnings(prepared.warnings);
-  const StudyCase baseline = {std::make_shared<StudyWorld>(prepared.world), prepared.definition};
-  const std::vector<Variant> variants = parse_variants(get_variant_text(prepared.world->get_file()));
-  StudyPlan plan{{baseline}, arguments.seed_count};
-  for (const auto& [variant, events] : list_variant_requests(arguments, scenario, baseline.world->catalog)) {
-    StudyCase& study_case = plan.cases.emplace_back(baseline);
-    if (variant == nullptr) {
-      try {
-        add_events(study_case.definition, baseline.world->catalog, events);
-      } catch (const InputError& error) {
-        if (variants.empty() || events.closures.size() != 1) throw;
-        throw InputError("{}; and {}", error.what(),
-                         make_unknown_variant_error(events.closures[0], variants).what());
-      }
-    } else if (variant->has_patch) {
-      spdlog::info("compiling the variant {}", variant->name.id);
-      PreparedRun patched = prepare_patched_variant(scenario, *variant, arguments.scenario, pool);
-      std::erase_if(patched.warnings, [&](const std::string& warning) {
-        return std::ranges::find(prepared.warnings, warning) != prepared.warnings.end();
-      });
-      log_warnings(patched.warnings);
-      study_case = {std::make_shared<StudyWorld>(patched.world), patched.definition};
-    } else {
-      apply_variant(study_case.definition, find_variant(variants, variant->name.id));
-    }
-  }
+  spdlog::info("compiling {}", baseline_options.scenario_path);
+  const PreparedRun baseline = prepare_run(baseline_options, pool);
+  StudyPlan plan{baseline.world, {baseline.definition}, arguments.seed_count};
+  const Catalog catalog = parse_catalog(plan.world->get_catalog_bytes());
+  for (const EventOptions& events : list_variants(arguments, catalog))
+    add_events(plan.cases.emplace_back(baseline.definition), catalog, events);
   return plan;
 }
 
@@ -190,7 +147,7 @@ void run_study_command(const StudyArguments& arguments) {
     Tick end_tick = 0;
     for (const auto& run : document["variants"][index - 1]["runs"])
       end_tick = std::max(end_tick, run["ticks"].get<Tick>());
-    warn_of_late_events(plan.cases[index].definition, end_tick);
+    warn_of_late_events(plan.cases[index], end_tick);
   }
   const DeferredSignals signals;
   for (const auto& [name, text] : {std::pair("study.json", document.dump(2) + "\n"),
@@ -206,14 +163,12 @@ void add_study_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("study", "Compare and rank variants of a baseline over paired seeds");
   add_scenario_options(command, arguments->scenario)->required();
-  command
-      .add_option("--variant", arguments->variants,
-                  "One of the scenario's variants, which are all studied by default; or events (repeatable)")
-      ->type_name("ID|[open:]ID[@SECONDS],...")
+  command.add_option("--variant", arguments->variants, "A further variant (repeatable)")
+      ->type_name("[open:]ID[@SECONDS],...")
       ->allow_extra_args(false);
   command
       .add_option("--close-each", arguments->closed_kinds,
-                  "A variant for each exit, door, connector, road, lift or shuttle (repeatable)")
+                  "A variant for each exit, door, connector or road (repeatable)")
       ->type_name("KIND[@SECONDS]")
       ->allow_extra_args(false);
   add_integer_option(command, "--seeds", arguments->seed_count,

@@ -41,8 +41,6 @@ void add_submit_command(CLI::App& app) {
   const auto arguments = std::make_shared<SubmitArguments>();
   CLI::App& command = *app.add_subcommand("submit", "Start a run on a live cluster, and print its URL");
   add_scenario_options(command, arguments->scenario)->required();
-  add_upload_option(command, arguments->scenario);
-  add_variant_option(command, arguments->scenario.variant);
   command
       .add_option("--cluster", arguments->cluster_url,
                   "The cluster's URL: http(s)://HOST:PORT[,HOST:PORT...]")

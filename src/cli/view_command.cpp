@@ -1,153 +1,145 @@
-#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
-#include "base/stop_signals.h"
+#include "base/units.h"
 #include "cli/command.h"
-#include "cli/console/console.h"
-#include "cli/console/opened_runs.h"
 #include "cli/number_options.h"
-#include "cli/viewer_routes.h"
+#include "cli/read_options.h"
+#include "cli/served_run.h"
+#include "exporter/agent_selection.h"
 #include "query/closure_intervals.h"
-#include "runtime/http/cluster_client.h"
-#include "runtime/local/persistent_cluster.h"
-#include "runtime/open_run.h"
-#include "storage/run_directory.h"
+#include "runtime/http/http_server.h"
+#include "runtime/http/run_routes.h"
 #include "viewer/assets.h"
 
 namespace throng {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr int kJobUpdateIntervalMs = 50;
-constexpr size_t kMaxViewedRunCount = 2;
-
 struct ViewArguments {
-  std::vector<std::string> locations;
+  std::vector<std::string> runs;
   uint16_t port = 0;
   bool stops_at_end_of_input = false;
-  std::optional<pid_t> parent;
 };
 
-/// Whether `location` is a cluster or a directory of runs, as opposed to one run.
-bool is_store_location(const std::string& location) {
-  if (is_run_url(location)) return location.find("/runs/") == std::string::npos;
-  // A directory with a part of a run gets the error of a damaged run.
-  return fs::is_directory(location) && !has_run_manifest(location) && !fs::exists(get_catalog_path(location));
-}
+/// An element of agents.bin: the columns of `read` (docs/viewer.md).
+struct AgentRecord {
+  uint32_t id;
+  uint16_t kind;
+  uint16_t group;
+  double x;
+  double y;
+  double z;
+  double vx;
+  double vy;
+};
 
-/// Throws if the cluster does not answer, so that a mistyped URL is reported at once.
-std::unique_ptr<RunStore> open_store(const std::string& location) {
-  std::unique_ptr<RunStore> store = is_run_url(location) ? make_cluster_store(location)
-                                    : has_cluster_config(location)
-                                        ? make_cluster_store(get_running_cluster_url(location))
-                                        : make_directory_store(location);
-  store->read_status();
-  return store;
-}
-
-std::unique_ptr<RunStore> make_enclosing_store(const std::string& run) {
-  if (is_run_url(run)) return make_cluster_store(parse_run_url(run).cluster_url);
-  return make_directory_store((fs::weakly_canonical(fs::absolute(run)) / "").parent_path().parent_path());
-}
-
-/// The runs of the parameter `runs`, or else those of the command line.
-HttpResponse list_viewed_runs(OpenedRuns& runs, const HttpRequest& request) {
-  std::vector<std::string> ids;
-  if (const std::optional<std::string> text = request.find_parameter("runs")) {
-    ids = CLI::detail::split(*text, ',');
-  } else {
-    for (const auto& [id, run] : runs.get_argument_runs()) ids.push_back(id);
+HttpResponse read_agent_records(RunReader& reader, const HttpRequest& request) {
+  const std::optional<std::string> box = request.find_parameter("box");
+  const AgentSelection selection(reader, box ? std::optional(parse_box(*box)) : std::nullopt,
+                                 request.find_parameter("level"));
+  const CoordinateConverter converter(reader.get_catalog().frame);
+  std::vector<AgentRecord> records;
+  for (const Entity& agent : selection.read_agents(get_path_tick(request))) {
+    const auto [x, y] = converter.convert_to_scenario({agent.position.x, agent.position.y});
+    records.push_back({agent.id, static_cast<uint16_t>(agent.get_kind()), agent.cohort, x, y,
+                       convert_mm_to_metres(agent.position.z),
+                       convert_mm_to_metres(agent.vx * kTicksPerSecond),
+                       convert_mm_to_metres(agent.vy * kTicksPerSecond)});
   }
-  if (ids.empty() || ids.size() > kMaxViewedRunCount)
-    throw InputError("runs has {} IDs; the viewer shows one run or two", ids.size());
-  nlohmann::json list;
-  for (const std::string& id : ids) {
-    try {
-      const std::shared_ptr<ServedRun> run = runs.find_run(id);
+  return make_array_response(std::move(records));
+}
+
+/// An element of measured-density.bin (docs/viewer.md).
+struct DensityRecord {
+  DensityCell cell;
+  float persons_per_m2;
+};
+
+HttpResponse read_density_records(ServedRun& run, const HttpRequest& request) {
+  const DensitySummary summary = run.measure_density(get_path_tick(request));
+  std::vector<DensityRecord> records;
+  for (const CellHistory& history : summary.cells) {
+    records.push_back({history.cell, static_cast<float>(history.get_peak_density())});
+    records.back().cell.count = history.count_sum;
+  }
+  return make_array_response(std::move(records));
+}
+
+/// `runs` has the keys "a" and, optionally, "b".
+void add_viewer_routes(HttpServer& server, std::map<std::string, ServedRun>& runs) {
+  const auto find_run = [&runs](const std::string& id) -> ServedRun& {
+    if (!runs.contains(id)) throw InputError("there is no run '{}'", id);
+    return runs.at(id);
+  };
+  const auto add_route = [&](const std::string& suffix, const auto& workload, const auto& handle) {
+    server.add_route("GET", "/runs/*" + suffix, workload, [find_run, handle](const HttpRequest& request) {
+      return handle(find_run(request.wildcards.at(0)), request);
+    });
+  };
+  const RunLookup find_reader = [find_run](const std::string& id) { return find_run(id).get_reader(); };
+  const HttpServer::Classifier classify_read =
+      std::bind_front(classify_tick_read, find_reader, Workload::kSmallRead);
+  add_run_routes(server, find_reader,
+                 [find_run](const std::string& id) { return find_run(id).get_reader()->get_definition(); });
+  add_route("/ticks/*/agents.bin", classify_read, [](ServedRun& run, const HttpRequest& request) {
+    return read_agent_records(*run.get_reader(), request);
+  });
+  add_route("/ticks/*/measured-density.bin", classify_read, &read_density_records);
+  add_route("/ticks/*/counts", Workload::kMetadata, [](ServedRun& run, const HttpRequest& request) {
+    return make_json_response(run.read_counts(get_path_tick(request)));
+  });
+  add_route("/state", Workload::kMetadata,
+            [](ServedRun& run, const HttpRequest&) { return make_json_response(run.read_state()); });
+  add_route("/closures", Workload::kMetadata,
+            [](ServedRun& run, const HttpRequest&) { return make_json_response(run.read_closures()); });
+  server.add_route("GET", "/runs", Workload::kMetadata, [&runs](const HttpRequest&) {
+    nlohmann::json list;
+    for (auto& [id, run] : runs) {
       list.push_back({{"id", id},
-                      {"label", run->get_location()},
-                      {"changes", describe_added_events(run->get_reader()->get_definition())}});
-    } catch (const std::runtime_error& error) {
-      // The page still shows the other run.
-      list.push_back({{"id", id}, {"error", error.what()}});
+                      {"label", run.get_location()},
+                      {"changes", describe_added_events(run.get_reader()->get_definition())}});
     }
-  }
-  return make_json_response(list);
-}
-
-void add_run_list_routes(HttpServer& server, OpenedRuns& runs) {
-  add_viewer_routes(server, std::bind_front(&OpenedRuns::find_run, &runs));
-  server.add_route("GET", "/runs", Workload::kMetadata, std::bind_front(list_viewed_runs, std::ref(runs)));
+    return make_json_response(list);
+  });
   server.set_response_filter([&runs](const HttpRequest&, HttpResponse& response) {
     std::string identities;
-    for (const auto& [id, run] : runs.get_argument_runs()) identities += run->get_identity();
+    for (auto& [id, run] : runs) identities += run.get_identity();
     response.headers["Throng-Runs"] = identities;
   });
 }
 
-void add_page_routes(HttpServer& server, const char* home_page) {
-  for (const auto& [path, text, content_type] :
-       {std::tuple<const char*, const char*, const char*>("/", home_page, "text/html"),
-        {"/viewer", kViewerPage, "text/html"},
-        {"/console", kConsolePage, "text/html"},
-        {"/viewer.js", kViewerScript, "text/javascript"},
-        {"/console.js", kConsoleScript, "text/javascript"}}) {
-    HttpResponse response = make_text_response(text, content_type);
-    response.headers["Content-Security-Policy"] =
-        "default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'unsafe-inline'; img-src "
-        "data:; "
-        "base-uri 'none'; form-action 'none'";
-    server.add_route("GET", path, Workload::kControl, [response](const HttpRequest&) { return response; });
-  }
-}
-
-/// Waits for up to one update interval, and returns whether the server is to stop.
-bool wait_for_stop(const ViewArguments& arguments) {
-  pollfd input{arguments.stops_at_end_of_input ? STDIN_FILENO : -1, POLLIN, 0};
-  std::array<char, 4096> buffer{};
-  if (::poll(&input, 1, kJobUpdateIntervalMs) > 0 && ::read(STDIN_FILENO, buffer.data(), buffer.size()) <= 0)
-    return true;
-  return DeferredSignals::has_received_signal() || (arguments.parent && ::getppid() != *arguments.parent);
-}
-
 void run_view_command(const ViewArguments& arguments) {
-  const std::string& location = arguments.locations.front();
-  const bool is_store = arguments.locations.size() == 1 && is_store_location(location);
-  const std::unique_ptr<RunStore> store = is_store ? open_store(location) : make_enclosing_store(location);
-  OpenedRuns runs(*store, is_store ? std::vector<std::string>() : arguments.locations);
-  Console console(*store, std::bind_front(&OpenedRuns::find_location, &runs));
+  std::map<std::string, ServedRun> runs;
+  for (const std::string& run : arguments.runs) runs.try_emplace(runs.empty() ? "a" : "b", run);
   HttpServer server;
-  add_run_list_routes(server, runs);
-  console.add_routes(server);
-  add_page_routes(server, is_store ? kConsolePage : kViewerPage);
-  const DeferredSignals signals;
+  add_viewer_routes(server, runs);
+  server.add_route("GET", "/", Workload::kMetadata, [](const HttpRequest&) {
+    return make_text_response(std::string(kViewerPage), "text/html");
+  });
+  server.add_route("GET", "/viewer.js", Workload::kMetadata, [](const HttpRequest&) {
+    return make_text_response(std::string(kViewerScript), "text/javascript");
+  });
   fmt::print("http://127.0.0.1:{}/\n", server.start_listener({"127.0.0.1", arguments.port}));
   std::fflush(stdout);
-  if (!arguments.stops_at_end_of_input && !arguments.parent)
-    spdlog::info("open this address in a browser; Ctrl-C stops the server, but no run");
-  while (!wait_for_stop(arguments)) console.get_jobs().update_jobs();
-  console.get_jobs().stop_pending_jobs();
-  ScratchDirectory::remove_all_directories();
+  if (arguments.stops_at_end_of_input) {
+    while (std::getchar() != EOF) continue;
+    return;
+  }
+  spdlog::info("open this address in a browser; Ctrl-C stops the server");
+  while (true) ::pause();
 }
 
 void add_view_command(CLI::App& app) {
   const auto arguments = std::make_shared<ViewArguments>();
-  CLI::App& command = *app.add_subcommand(
-      "view", "Serve the console of a cluster or a directory, or the 3D viewer for one or two runs");
-  command
-      .add_option("LOCATION", arguments->locations,
-                  "A cluster's URL or a directory of runs; or one or two runs, as directories or URLs")
+  CLI::App& command = *app.add_subcommand("view", "Serve the 3D viewer for a run, or for two side by side");
+  command.add_option("RUN", arguments->runs, "One or two output directories or URLs")
       ->required()
-      ->expected(1, kMaxViewedRunCount);
+      ->expected(1, 2);
   add_integer_option(command, "--port", arguments->port, "The port on 127.0.0.1 (default: a free one)");
   command.add_flag("--until-eof", arguments->stops_at_end_of_input,
                    "Stop when standard input ends, for programs that start the server");
-  // For the console that a coordinator starts. An empty group hides an option from --help.
-  add_integer_option(command, "--parent", arguments->parent, "")->group("");
   command.callback([arguments] { run_view_command(*arguments); });
 }
 

@@ -1,12 +1,11 @@
 #pragma once
 
-#include "compiler/households/household_plan.h"
 #include "scenario/scenario.h"
 #include "world/catalog.h"
 
 namespace throng {
 
 /// The catalog of `scenario`, including the bounds of its world.
-Catalog build_catalog(const Scenario& scenario, const HouseholdPlan& plan = {});
+Catalog build_catalog(const Scenario& scenario);
 
 }  // namespace throng

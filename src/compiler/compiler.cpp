@@ -1,14 +1,11 @@
 #include "compiler/compiler.h"
 
-#include "compiler/carriers/carrier_compiler.h"
+#include <unordered_map>
+
 #include "compiler/catalog_builder.h"
 #include "compiler/checks/area_checks.h"
 #include "compiler/checks/connector_checks.h"
 #include "compiler/checks/mistake_checks.h"
-#include "compiler/event_sections.h"
-#include "compiler/hazards/hazard_grids.h"
-#include "compiler/hazards/hazard_patches.h"
-#include "compiler/measurements/measurement_compiler.h"
 #include "compiler/population/cohort_tables.h"
 #include "compiler/population/placement.h"
 #include "compiler/roads/road_compiler.h"
@@ -26,14 +23,13 @@ namespace {
 
 WorldHeader make_header(const Scenario& scenario, const Box3& bounds, const Population& population) {
   const auto get_size = [](const auto& specs) { return static_cast<uint32_t>(specs.size()); };
-  WorldHeader header{
-      .seed = scenario.seed,
-      .duration = scenario.duration,
-      .bounds = bounds,
-      .closables = {get_size(scenario.exits), get_size(scenario.doors), get_size(scenario.connectors),
-                    get_size(scenario.roads), get_size(scenario.lifts) + get_size(scenario.shuttles)},
-      .level_count = get_size(scenario.levels),
-      .zone_count = get_size(scenario.zones)};
+  WorldHeader header{.seed = scenario.seed,
+                     .duration = scenario.duration,
+                     .bounds = bounds,
+                     .closables = {get_size(scenario.exits), get_size(scenario.doors),
+                                   get_size(scenario.connectors), get_size(scenario.roads)},
+                     .level_count = get_size(scenario.levels),
+                     .zone_count = get_size(scenario.zones)};
   for (const Cohort& cohort : population.cohorts) {
     if (cohort.kind == Cohort::Kind::kVehicleFlow || cohort.count == 0) continue;
     const uint32_t min_radius_mm = population.quantiles[cohort.radius_mm.first];
@@ -47,12 +43,29 @@ WorldHeader make_header(const Scenario& scenario, const Box3& bounds, const Popu
   return header;
 }
 
+void add_event_sections(const Scenario& scenario, WorldFileWriter& writer) {
+  std::string ids;
+  std::unordered_map<std::string_view, uint32_t> closables;
+  visit_closable_sections(scenario, [&](const ObjectSection&, const auto& specs) {
+    for (const auto& spec : specs) {
+      closables.emplace(spec.name.id, closables.size());
+      ids += spec.name.id + '\0';
+    }
+  });
+  std::vector<Event> events;
+  for (const EventSpec& event : scenario.events) {
+    events.push_back({event.tick, closables.at(event.target_id), event.is_close ? 1U : 0U});
+  }
+  std::ranges::stable_sort(events, {}, &Event::tick);
+  writer.add_section(kEventsSection, events);
+  writer.add_section_bytes(kClosableIdsSection, view_as_bytes(ids));
+}
+
 /// Adds everything that World reads.
-void add_core_sections(const Scenario& scenario, const HouseholdPlan& plan, WorldFileWriter& writer,
-                       CompileErrors& errors, ThreadPool& pool) {
-  Catalog catalog = build_catalog(scenario, plan);
-  catalog.hazards = list_catalog_hazards(scenario, Hazards(writer.get_view()));
-  const CohortTables tables = build_cohort_tables(scenario, plan);
+void add_core_sections(const Scenario& scenario, WorldFileWriter& writer, CompileErrors& errors,
+                       ThreadPool& pool) {
+  const Catalog catalog = build_catalog(scenario);
+  const CohortTables tables = build_cohort_tables(scenario);
   const WorldHeader header = make_header(scenario, catalog.bounds, tables.get_view());
   add_space_sections(scenario, header, writer, errors, pool);
   const Mesh mesh = view_mesh(writer.get_view());
@@ -62,17 +75,13 @@ void add_core_sections(const Scenario& scenario, const HouseholdPlan& plan, Worl
       list_shallow_exits(scenario, mesh, tables.get_view(), errors);
   report_shallow_exits(scenario, shallow_exits, errors);
   add_carriageway_sections(scenario, writer, pool);
-  add_carrier_sections(scenario, header, mesh, writer, errors);
-  add_placement_sections(scenario, plan, mesh, tables.get_view(), writer, errors, pool);
+  add_placement_sections(scenario, mesh, tables.get_view(), writer, errors, pool);
   // A cohort's other exits may have turned out to be unreachable.
   report_shallow_exits(scenario, shallow_exits, errors);
   errors.throw_if_any();
   check_likely_mistakes(scenario, mesh, header.min_radius_mm, errors, pool);
-  check_censuses(scenario, errors);
-  add_evacuation_area_section(scenario, writer);
   writer.add_section(kHeaderSection, std::vector{header});
   writer.add_section(kCatalogSection, serialize_catalog(catalog));
-  add_measurement_sections(scenario, mesh, writer, errors);
   writer.add_section(kCohortsSection, tables.cohorts);
   writer.add_section(kViasSection, tables.vias);
   writer.add_section(kQuantilesSection, tables.quantiles);
@@ -101,14 +110,11 @@ void run_compile_stages(ThreadPool& pool, const std::function<void()>& first,
 Bytes compile_world(const Scenario& scenario, ThreadPool& pool, std::vector<std::string>& warnings) {
   WorldFileWriter writer;
   CompileErrors errors(scenario);
-  add_hazard_sections(scenario, writer, errors, pool);
-  const Hazards hazards(writer.get_view());
-  const HouseholdPlan plan(scenario);
   WorldFileWriter road_writer;
   CompileErrors road_errors(scenario);
   run_compile_stages(
-      pool, [&] { add_core_sections(scenario, plan, writer, errors, pool); },
-      [&] { add_road_sections(scenario, plan, hazards, road_errors, pool, road_writer); });
+      pool, [&] { add_core_sections(scenario, writer, errors, pool); },
+      [&] { add_road_sections(scenario, road_errors, pool, road_writer); });
   writer.add_sections(road_writer);
   errors.add_warnings(road_errors);
   const World world(writer.get_view());
@@ -122,7 +128,6 @@ Bytes compile_world(const Scenario& scenario, ThreadPool& pool, std::vector<std:
       },
       [&] { add_routing_sections(world, routing_writer, pool); });
   writer.add_sections(routing_writer);
-  add_patch_hazards(world, writer);
   warnings = errors.list_warnings();
   return writer.serialize();
 }
@@ -139,7 +144,7 @@ std::vector<Area> find_unreachable_areas(const Scenario& scenario, ThreadPool& p
   add_space_sections(scenario, make_header(scenario, build_catalog(scenario).bounds, tables.get_view()),
                      writer, errors, pool);
   const Mesh mesh = view_mesh(writer.get_view());
-  const Reachability reachability(mesh, tables.get_view(), {}, false, pool);
+  const Reachability reachability(mesh, tables.get_view(), false, pool);
   std::vector<Area> areas(scenario.levels.size());
   for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell) {
     if (mesh.cells[cell].surface < areas.size() && !reachability.reaches_exit(cell, 0))

@@ -37,11 +37,6 @@ constexpr Tick get_table_end_tick(Tick first_tick) {
   return first_tick < kCongestionLagTicks ? kCongestionLagTicks : first_tick + kCongestionIntervalTicks;
 }
 
-/// The last tick whose step reads the same table as the step from `tick`.
-constexpr Tick get_table_last_tick(Tick tick) {
-  return get_table_end_tick(tick - tick % kCongestionIntervalTicks) - 1;
-}
-
 /// The step from `tick` reads the last of this many tables; with none, it reads the initial table.
 constexpr uint32_t count_effective_tables(Tick tick) {
   return tick < kCongestionLagTicks ? 0 : (tick - kCongestionLagTicks) / kCongestionIntervalTicks + 1;

@@ -17,8 +17,7 @@ double compute_max_jitter_mm(uint64_t agent_count) {
 
 }  // namespace
 
-template <typename Integer>
-void BasicSparseCounts<Integer>::add_count(Integer index, Integer count) {
+void SparseCounts::add_count(uint32_t index, uint32_t count) {
   if (count == 0) return;
   if (entries_.empty() || entries_.back().index < index) return entries_.push_back({index, count});
   const auto entry = std::ranges::lower_bound(entries_, index, {}, &Entry::index);
@@ -29,14 +28,10 @@ void BasicSparseCounts<Integer>::add_count(Integer index, Integer count) {
   }
 }
 
-template <typename Integer>
-BasicSparseCounts<Integer>& BasicSparseCounts<Integer>::operator+=(const BasicSparseCounts& other) {
+SparseCounts& SparseCounts::operator+=(const SparseCounts& other) {
   for (const Entry& entry : other.entries_) add_count(entry.index, entry.count);
   return *this;
 }
-
-template class BasicSparseCounts<uint32_t>;
-template class BasicSparseCounts<uint64_t>;
 
 StepTally& StepTally::operator+=(const StepTally& other) {
   birth_count += other.birth_count;
@@ -49,7 +44,6 @@ StepTally& StepTally::operator+=(const StepTally& other) {
   exit_counts += other.exit_counts;
   door_counts += other.door_counts;
   cohort_removal_counts += other.cohort_removal_counts;
-  keyed_counts += other.keyed_counts;
   advancing_count += other.advancing_count;
   std::ranges::transform(position_sum, other.position_sum, position_sum.begin(), std::plus());
   return *this;

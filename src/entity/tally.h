@@ -1,47 +1,33 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
-#include <ranges>
 #include <span>
 #include <vector>
 
 #include "base/hash.h"
-#include "entity/tally_kind.h"
 #include "world/entity.h"
 
 namespace throng {
 
 /// Counts by index, sorted by index and without zeros.
-template <typename Integer>
-class BasicSparseCounts {
+class SparseCounts {
  public:
   struct Entry {
-    Integer index = 0;
-    Integer count = 0;
+    uint32_t index = 0;
+    uint32_t count = 0;
 
     bool operator==(const Entry&) const = default;
   };
 
-  void add_count(Integer index, Integer count = 1);
-  BasicSparseCounts& operator+=(const BasicSparseCounts& other);
+  void add_count(uint32_t index, uint32_t count = 1);
+  SparseCounts& operator+=(const SparseCounts& other);
   std::span<const Entry> get_entries() const { return entries_; }
-  bool operator==(const BasicSparseCounts&) const = default;
+  bool operator==(const SparseCounts&) const = default;
 
  private:
   std::vector<Entry> entries_;
 };
-
-using SparseCounts = BasicSparseCounts<uint32_t>;
-
-/// The index of an entry is a TallyKind, followed by kTallyIndexBitCount bits of an index within that kind.
-using KeyedCounts = BasicSparseCounts<uint64_t>;
-inline constexpr int kTallyIndexBitCount = 48;
-
-constexpr uint64_t make_tally_key(TallyKind kind, uint64_t index) {
-  return (static_cast<uint64_t>(kind) << kTallyIndexBitCount) + index;
-}
 
 /// Sums of x, y and z in millimetres.
 using PositionSum = std::array<int64_t, 3>;
@@ -77,23 +63,6 @@ struct StepTally {
   PositionSum position_sum{};
   /// Spawn points of vehicles that cannot produce a birth until something opens.
   uint64_t trapped_spawn_point_count = 0;
-  KeyedCounts keyed_counts;
-
-  /// `index` is below 2 ^ kTallyIndexBitCount.
-  void add_count(TallyKind kind, uint64_t index, uint64_t count = 1) {
-    keyed_counts.add_count(make_tally_key(kind, index), count);
-  }
-
-  /// A view of the KeyedCounts::Entry values of `kind`, ascending by their index within it.
-  auto get_counts(TallyKind kind) const {
-    const auto get_kind = [](const KeyedCounts::Entry& entry) {
-      return static_cast<TallyKind>(entry.index >> kTallyIndexBitCount);
-    };
-    return std::ranges::equal_range(keyed_counts.get_entries(), kind, {}, get_kind) |
-           std::views::transform([kind](const KeyedCounts::Entry& entry) {
-             return KeyedCounts::Entry{entry.index - make_tally_key(kind, 0), entry.count};
-           });
-  }
 
   StepTally& operator+=(const StepTally& other);
   bool operator==(const StepTally&) const = default;

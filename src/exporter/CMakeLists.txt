@@ -1,2 +1,2 @@
 find_package(SQLite3 REQUIRED)
-throng_add_module(exporter PUBLIC throng_query throng_scenario PRIVATE throng_report SQLite::SQLite3)
+throng_add_module(exporter PUBLIC throng_query throng_scenario PRIVATE SQLite::SQLite3)

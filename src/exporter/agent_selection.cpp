@@ -31,12 +31,10 @@ AgentSelection::AgentSelection(RunReader& reader, const std::optional<ScenarioBo
     level_area_ = compute_level_area(catalog, level_);
 }
 
-std::vector<Entity> AgentSelection::read_agents(Tick tick, bool has_origins) const {
+std::vector<Entity> AgentSelection::read_agents(Tick tick) const {
   std::vector<Entity> entities = reader_.read_entities(tick, world_box_);
   std::erase_if(entities, [&](const Entity& entity) {
-    const bool is_listed =
-        entity.is_agent() || (has_origins && (is_origin(get_entity_class(entity)) || entity.is_carrier()));
-    return !is_listed || (box_ && !converter_.is_in_box(*box_, entity.position));
+    return !entity.is_agent() || (box_ && !converter_.is_in_box(*box_, entity.position));
   });
   if (!level_area_) return entities;
   std::vector<Point2> points;
@@ -51,8 +49,8 @@ std::vector<Entity> AgentSelection::read_agents(Tick tick, bool has_origins) con
   }
   // A road need not lie in its level's area.
   const auto is_on_road = [&](size_t index) {
-    return (entities[index].get_kind() == EntityKind::kVehicle || entities[index].is_carrier()) &&
-           !is_on_other_level[index] && (!road_levels_ || road_levels_->find_level(points[index]) == level_);
+    return entities[index].get_kind() == EntityKind::kVehicle && !is_on_other_level[index] &&
+           (!road_levels_ || road_levels_->find_level(points[index]) == level_);
   };
   std::vector<Entity> agents;
   for (size_t index = 0; index < entities.size(); ++index) {

@@ -21,8 +21,8 @@ class AgentSelection {
   /// The index of the level, or kNoIndex.
   uint32_t get_level() const { return level_; }
 
-  /// Sorted by ID. With `has_origins`, the origins, buses and cabins follow the agents.
-  std::vector<Entity> read_agents(Tick tick, bool has_origins = false) const;
+  /// Sorted by ID.
+  std::vector<Entity> read_agents(Tick tick) const;
 
  private:
   RunReader& reader_;

@@ -6,8 +6,7 @@
 
 namespace throng {
 
-AgentTableWriter::AgentTableWriter(const Catalog& catalog, bool has_persons)
-    : converter_(catalog.frame), person_catalog_(has_persons ? &catalog : nullptr) {
+AgentTableWriter::AgentTableWriter(const Catalog& catalog) : converter_(catalog.frame) {
   for (const Catalog::Cohort& cohort : catalog.cohorts) group_fields_.push_back(escape_csv_field(cohort.id));
 }
 
@@ -25,16 +24,7 @@ void AgentTableWriter::write_rows(std::FILE* file, std::span<const Entity> agent
       end = write_millimetres(end, value_mm);
     }
     *end++ = ',';
-    text.append(row_prefix).append(row.data(), end);
-    if (person_catalog_ == nullptr) {
-      text += group_fields_.at(agent.cohort);
-    } else {
-      text += agent.is_carrier() ? escape_csv_field(person_catalog_->find_carrier_service(agent.id).id)
-                                 : group_fields_.at(agent.cohort);
-      text += fmt::format(",{},", person_catalog_->count_persons(agent));
-      if (agent.is_passenger()) text += std::to_string(agent.progress);
-    }
-    text.push_back('\n');
+    text.append(row_prefix).append(row.data(), end).append(group_fields_.at(agent.cohort)).push_back('\n');
     if (text.size() >= kFlushSize || &agent == &agents.back()) {
       if (std::fwrite(text.data(), 1, text.size(), file) != text.size())
         throw_system_error("cannot write the rows");

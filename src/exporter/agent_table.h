@@ -20,9 +20,7 @@ class AgentTableWriter {
  public:
   static constexpr const char* kHeader = "id,kind,x,y,z,vx,vy,group";
 
-  /// With `has_persons`, each row ends with its persons and the carrier of a passenger, and may be of a
-  /// carrier. `catalog` must then outlive the writer.
-  explicit AgentTableWriter(const Catalog& catalog, bool has_persons = false);
+  explicit AgentTableWriter(const Catalog& catalog);
 
   /// Writes a row for each agent, each after `row_prefix`.
   void write_rows(std::FILE* file, std::span<const Entity> agents, std::string_view row_prefix = {}) const;
@@ -30,8 +28,6 @@ class AgentTableWriter {
  private:
   CoordinateConverter converter_;
   std::vector<std::string> group_fields_;
-  /// Null without the column of persons.
-  const Catalog* person_catalog_;
 };
 
 }  // namespace throng

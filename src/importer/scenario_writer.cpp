@@ -59,7 +59,7 @@ class ScenarioWriter {
     append_section("vehicles", scenario_.vehicles);
     append_section("events", scenario_.events);
     append_section("doors", scenario_.doors);
-    append_section("connectors", scenario_.connectors, scenario_.lifts);
+    append_section("connectors", scenario_.connectors);
     append_section("junctions", scenario_.junctions);
     append_section("turn_restrictions", scenario_.turn_restrictions);
     append_section("crossings", scenario_.crossings);
@@ -69,14 +69,9 @@ class ScenarioWriter {
   }
 
  private:
-  template <typename... Specs>
-  void append_section(std::string_view key, const std::vector<Specs>&... lists) {
-    if ((!lists.empty() || ...)) text_ += fmt::format("{}:\n", key);
-    (append_items(lists), ...);
-  }
-
   template <typename Spec>
-  void append_items(const std::vector<Spec>& specs) {
+  void append_section(std::string_view key, const std::vector<Spec>& specs) {
+    if (!specs.empty()) text_ += fmt::format("{}:\n", key);
     for (const Spec& spec : specs) text_ += fmt::format("  - {{{}}}\n", format_fields(spec));
   }
 
@@ -129,19 +124,11 @@ class ScenarioWriter {
                        convert_mm_to_metres(level.elevation_mm), format_area(level.walkable));
   }
 
-  std::string format_end(const ConnectorSpec::End& end) const {
-    return fmt::format("{{level: {}, edge: {}}}", format_id(scenario_.levels[end.level]),
-                       format_pairs(end.edge));
-  }
-
-  std::string format_fields(const LiftSpec& lift) const {
-    return fmt::format(
-        "id: {}, kind: lift, from: {}, to: {}, capacity: {}, travel_time: {}, dwell: {}, boarding_time: {}",
-        format_id(lift), format_end(lift.from), format_end(lift.to), lift.capacity, lift.travel_seconds,
-        lift.dwell_seconds, lift.boarding_seconds);
-  }
-
   std::string format_fields(const ConnectorSpec& connector) const {
+    const auto format_end = [&](const ConnectorSpec::End& end) {
+      return fmt::format("{{level: {}, edge: {}}}", format_id(scenario_.levels[end.level]),
+                         format_pairs(end.edge));
+    };
     constexpr const char* kInclines[] = {", incline: down", "", ", incline: up"};
     const std::string kinds[] = {"stairs", "ramp", fmt::format("escalator, speed: {}", connector.speed)};
     return fmt::format("id: {}, kind: {}, from: {}, to: {}{}{}", format_id(connector),
@@ -163,10 +150,9 @@ class ScenarioWriter {
 
   static std::string format_fields(const ProfileSpec& profile) {
     return fmt::format(
-        "id: {}, speed: {}, radius: {}{}{}", format_id(profile), format_distribution(profile.speed),
+        "id: {}, speed: {}, radius: {}{}", format_id(profile), format_distribution(profile.speed),
         format_distribution(profile.radius),
-        profile.uninformed_share == 0 ? "" : fmt::format(", uninformed_share: {}", profile.uninformed_share),
-        profile.is_step_free ? ", step_free: true" : "");
+        profile.uninformed_share == 0 ? "" : fmt::format(", uninformed_share: {}", profile.uninformed_share));
   }
 
   template <typename Spec>
@@ -187,7 +173,6 @@ class ScenarioWriter {
     if (cohort.departure) text += ", departure: " + format_distribution(*cohort.departure);
     if (!cohort.via.empty()) text += ", via: [" + join_items(cohort.via, format_via) + "]";
     text += format_exits(cohort.exits);
-    if (!cohort.has_fallback) text += ", fallback: false";
     if (cohort.area.empty()) return text + ", positions: " + format_pairs(cohort.positions);
     return fmt::format("{}, count: {}, area: {}", text, cohort.count, format_area(cohort.area));
   }
@@ -248,11 +233,9 @@ class ScenarioWriter {
                        format_period(flow));
   }
 
-  std::string format_fields(const EventSpec& event) const {
-    return fmt::format(
-        "time: {}, {}: {}{}", convert_ticks_to_seconds(event.tick),
-        kEventKeys[static_cast<size_t>(event.kind)], quote_string(event.target_id),
-        event.kind == EventSpec::Kind::kContraflow ? ", toward: " + format_pair(event.toward) : "");
+  static std::string format_fields(const EventSpec& event) {
+    return fmt::format("time: {}, {}: {}", convert_ticks_to_seconds(event.tick),
+                       event.is_close ? "close" : "open", quote_string(event.target_id));
   }
 
   const Scenario& scenario_;

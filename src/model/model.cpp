@@ -5,17 +5,11 @@
 
 #include "entity/simd_target.h"
 #include "model/births/birth_subsystem.h"
-#include "model/carriers/carrier_subsystem.h"
 #include "model/core/step_call.h"
 #include "model/doors/door_subsystem.h"
 #include "model/exits/exit_capacity.h"
-#include "model/exits/exit_parking.h"
-#include "model/hazards/hazard_subsystem.h"
-#include "model/households/evacuation_area.h"
-#include "model/measurements/measurement_subsystem.h"
 #include "model/pedestrian/pedestrian_subsystem.h"
 #include "model/stall/stall_rule.h"
-#include "model/vehicle/road_sampler.h"
 #include "model/vehicle/vehicle_subsystem.h"
 
 namespace throng {
@@ -24,16 +18,15 @@ namespace {
 std::unique_ptr<const RunRules> make_run_rules(std::shared_ptr<const World> world, RunDefinition definition) {
   auto rules = std::make_unique<RunRules>(std::move(world), std::move(definition));
   rules->add_subsystem<PedestrianSubsystem>();
-  rules->add_subsystem<ExitParking>();
   rules->add_subsystem<VehicleSubsystem>();
   rules->add_subsystem<ExitCapacities>();
   rules->add_subsystem<DoorSubsystem>();
   rules->add_subsystem<BirthSubsystem>();
-  rules->add_subsystem<CarrierSubsystem>();
-  rules->add_subsystem<MeasurementSubsystem>();
-  rules->add_subsystem<EvacuationArea>();
-  rules->add_subsystem<HazardSubsystem>();
   return rules;
+}
+
+bool is_event_due(const RunDefinition& definition, Tick tick) {
+  return !definition.events.empty() && definition.events.back().tick >= tick;
 }
 
 }  // namespace
@@ -93,12 +86,12 @@ void Model::step_entities(Tick tick, const CongestionTable& table, std::span<con
 
   std::ranges::sort(output.removed_indices);
   output.congestion_sums.combine_terms();
-  for (const Entity& birth : output.births) call.tally_birth(birth);
+  for (const Entity& birth : output.births) {
+    ++output.tally.birth_count;
+    output.tally.id_hash_change += hash_entity_id(birth.id);
+    call.tally_remaining_entity(birth);
+  }
   if (is_progress_sampled(tick + 1)) sample_progress(rules_->world->get_mesh(), tick, output);
-}
-
-std::vector<RoadSample> Model::sample_roads(Tick tick, std::span<const Entity> entities) const {
-  return sample_road_traffic(*rules_, tick, entities);
 }
 
 Bytes Model::encode_congestion_table(uint32_t index, KeyedSums sums, ByteSpan previous_bytes) const {
@@ -115,11 +108,9 @@ CongestionTablePointer Model::load_congestion_table(Tick first_tick, ByteSpan by
 bool Model::is_finished(Tick tick, const StepTally& tally,
                         const std::optional<ProgressMark>& progress) const {
   const RunDefinition& definition = rules_->definition;
-  const bool is_change_due = definition.is_event_due(tick) ||
-                             rules_->get_subsystem<HazardSubsystem>().get_last_arrival_tick() >= tick;
   return tick >= definition.last_tick || (progress && stall_rule_->is_stalled(tick, *progress)) ||
          (tally.active_count == 0 &&
-          (tally.trapped_count + tally.trapped_spawn_point_count == 0 || !is_change_due));
+          (tally.trapped_count + tally.trapped_spawn_point_count == 0 || !is_event_due(definition, tick)));
 }
 
 }  // namespace throng

@@ -9,7 +9,6 @@
 #include "base/thread_pool.h"
 #include "entity/congestion_schedule.h"
 #include "entity/keyed_sums.h"
-#include "entity/road_sample.h"
 #include "entity/tally.h"
 #include "model/core/reach.h"
 #include "model/core/step_output.h"
@@ -60,9 +59,6 @@ class Model {
   /// over any area. `table` is the one in force at `tick`.
   void step_entities(Tick tick, const CongestionTable& table, std::span<const Entity> owned,
                      std::span<const Entity> halo, StepWorkspace& workspace, StepOutput& output) const;
-
-  /// The traffic of `entities`, which are of the state at `tick`. A road may have several samples.
-  std::vector<RoadSample> sample_roads(Tick tick, std::span<const Entity> entities) const;
 
   /// In force before the first sampled table.
   const CongestionTablePointer& get_initial_table() const { return initial_table_; }

@@ -1,7 +1,6 @@
 #include "partition/domain.h"
 
 #include "partition/read_boxes.h"
-#include "world/carrier_ranges.h"
 #include "world/driving_parameters.h"
 #include "world/narrow_sections.h"
 #include "world/placement_run.h"
@@ -24,9 +23,7 @@ constexpr int32_t kFloorSamplesPerAxis = 4;
 /// Zones, indexed by their readers.
 class ReadZoneIndex {
  public:
-  ReadZoneIndex(std::vector<VehicleReadZone> road_zones, std::span<const VehicleReadZone> carrier_zones)
-      : zones_(std::move(road_zones)) {
-    zones_.insert(zones_.end(), carrier_zones.begin(), carrier_zones.end());
+  explicit ReadZoneIndex(std::vector<VehicleReadZone> zones) : zones_(std::move(zones)) {
     std::vector<Box2> footprints;
     for (const VehicleReadZone& zone : zones_) footprints.push_back(zone.reader_box.get_footprint());
     nodes_ = BoxTree::build_nodes(std::move(footprints));
@@ -59,7 +56,7 @@ class ModelDomain final : public Domain {
     };
     const Box3 search_box = box.get_grown(kMarginMm);
     mesh_.visit_cell_boxes(search_box, [&](uint32_t, const Box3& cell) { add_box(cell); });
-    for (const Box3& lane : list_wide_boxes(search_box)) add_box(lane);
+    for (const Box3& lane : roads_.list_boxes(search_box)) add_box(lane);
     return clipped;
   }
 
@@ -104,18 +101,10 @@ class ModelDomain final : public Domain {
   }
 
  private:
-  /// They intersect `box`, and contain every wide entity in it.
-  std::vector<Box3> list_wide_boxes(const Box3& box) const {
-    std::vector<Box3> boxes = roads_.list_boxes(box);
-    std::ranges::copy_if(carriers_.get_boxes(), std::back_inserter(boxes),
-                         [&](const Box3& carrier_box) { return carrier_box.intersects(box); });
-    return boxes;
-  }
-
   void add_lane_ranges(const Box3& bounds, RegionRanges& ranges) const {
     const Box3 stepped_box = bounds.get_grown(reach_.max_displacement_mm);
     if (!model_.is_near_lanes(stepped_box)) return;
-    for (const Box3& lane : list_wide_boxes(stepped_box))
+    for (const Box3& lane : roads_.list_boxes(stepped_box))
       ranges.lane_bounds = ranges.lane_bounds.get_union(lane.get_intersection(stepped_box));
     ranges.vehicle_read_box = ranges.claim_read_box = crossing_zones_.bound_reads(bounds);
     if (!ranges.has_lanes()) return;
@@ -158,11 +147,9 @@ class ModelDomain final : public Domain {
   Reach reach_ = model_.get_reach();
   RoadFootprint roads_{model_.get_world().get_file()};
   RoadNetwork network_ = view_road_network(model_.get_world().get_file());
-  CarrierRanges carriers_{model_.get_world()};
-  ReadZoneIndex vehicle_zones_{list_vehicle_read_zones(network_), carriers_.get_traffic_zones()};
+  ReadZoneIndex vehicle_zones_{list_vehicle_read_zones(network_)};
   ReadZoneIndex crossing_zones_{
-      list_crossing_zones(network_, NarrowSections(model_.get_world().get_file()).sections),
-      carriers_.get_applicant_zones()};
+      list_crossing_zones(network_, NarrowSections(model_.get_world().get_file()).sections)};
 };
 
 }  // namespace

@@ -9,8 +9,7 @@ namespace throng {
 std::vector<uint32_t> list_closable_shapes(const Catalog& catalog) {
   using Kind = Catalog::Shape::Kind;
   std::vector<uint32_t> closable_shapes;
-  for (const Kind kind :
-       {Kind::kExit, Kind::kDoor, Kind::kConnector, Kind::kRoad, Kind::kLift, Kind::kShuttle}) {
+  for (const Kind kind : {Kind::kExit, Kind::kDoor, Kind::kConnector, Kind::kRoad}) {
     for (uint32_t shape = 0; shape < catalog.shapes.size(); ++shape) {
       if (catalog.shapes[shape].kind == kind) closable_shapes.push_back(shape);
     }
@@ -43,7 +42,6 @@ std::vector<ClosureInterval> list_closure_intervals(const Catalog& catalog, cons
 std::string describe_added_events(const RunDefinition& definition) {
   if (definition.is_inferred()) return "closures unknown";
   std::vector<std::string> parts;
-  if (!definition.variant.empty()) parts.push_back("variant " + definition.variant);
   for (const auto& [label, events] :
        {std::pair("closed", &definition.added_closures), {"opened", &definition.added_openings}}) {
     if (!events->empty()) parts.push_back(fmt::format("{}: {}", label, fmt::join(*events, ", ")));

@@ -29,28 +29,11 @@ Json compare_objects(const Json& a, const Json& b) {
   for (auto& [id, pair] : pairs) {
     const Json measures = pair[0].is_null() ? pair[1] : pair[0];
     Json object;
-    for (const auto& item : measures.items()) {
-      if (!item.value().is_array())
-        object[item.key()] = compare_values(pair[0][item.key()], pair[1][item.key()]);
-    }
+    for (const auto& item : measures.items())
+      object[item.key()] = compare_values(pair[0][item.key()], pair[1][item.key()]);
     objects.emplace_back(id, std::move(object));
   }
   return objects;
-}
-
-/// The agents of two worlds can stand for different numbers of persons, so only these figures compare them.
-void compare_persons(const Json& a, const Json& b, Json& comparison) {
-  for (const char* key :
-       {"person_count", "at_home_count", "present_count", "exited_count", "caught_count", "clearance_time_50",
-        "clearance_time_90", "clearance_time_95", "clearance_time_100"})
-    comparison[key] = compare_values(a.value(key, Json()), b.value(key, Json()));
-  const auto list_objects = [](const Json& report, const char* key) {
-    Json objects = report.value(key, Json::object());
-    for (Json& object : objects) object.erase("modes");
-    return objects;
-  };
-  for (const char* key : {"evacuation_zones", "modes"})
-    comparison[key] = compare_objects(list_objects(a, key), list_objects(b, key));
 }
 
 }  // namespace
@@ -80,19 +63,15 @@ std::optional<Tick> find_first_different_tick(RunReader& run_a, RunReader& run_b
 
 Json compare_reports(const Json& a, const Json& b, std::optional<Tick> first_tick) {
   Json comparison = {{"first_different_tick", first_tick ? Json(*first_tick) : Json()}};
-  for (const char* key :
-       {"name", "seed", "variant", "closures", "openings", "finished", "state", "end_reason"})
+  for (const char* key : {"name", "seed", "closures", "openings", "finished", "state", "end_reason"})
     comparison[key] = {{"a", a[key]}, {"b", b[key]}};
   for (const char* key :
        {"ticks", "evacuation_time", "evacuation_time_50", "evacuation_time_95", "agent_count",
         "removal_count", "not_evacuated_count", "unborn_count", "remaining_count", "trapped_count",
-        "peak_density", "congested_time", "congested_person_seconds", "exposure", "vehicle_delay_hours",
-        "vehicle_hours", "vehicle_speed", "peak_queue", "peak_waiting"}) {
+        "peak_density", "congested_time", "congested_person_seconds"}) {
     comparison[key] = compare_values(a.value(key, Json()), b.value(key, Json()));
   }
-  for (const char* key : {"exits", "services", "doors", "groups", "measurements"})
-    comparison[key] = compare_objects(a.value(key, Json()), b.value(key, Json()));
-  compare_persons(a, b, comparison);
+  for (const char* key : {"exits", "doors", "groups"}) comparison[key] = compare_objects(a[key], b[key]);
   return comparison;
 }
 

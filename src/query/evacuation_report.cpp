@@ -75,13 +75,7 @@ std::optional<double> EventSeries::compute_mean_seconds() const {
 }
 
 EvacuationReport::EvacuationReport(const Catalog& catalog)
-    : exits(catalog.exit_ids.size()),
-      doors(catalog.door_ids.size()),
-      cohorts(catalog.cohorts.size()),
-      persons(catalog),
-      parked_cars(catalog.exit_parking_counts.size()),
-      hazards(catalog),
-      services(catalog) {
+    : exits(catalog.exit_ids.size()), doors(catalog.door_ids.size()), cohorts(catalog.cohorts.size()) {
   scheduled_count = catalog.count_agents();
 }
 
@@ -91,35 +85,15 @@ void EvacuationReport::add_summary(const TickSummary& summary) {
   remaining_count = summary.state.agent_count;
   trapped_count = summary.tally.trapped_count;
   active_count = summary.tally.active_count;
-  uint64_t evacuated_count = summary.tally.removal_count;
-  SparseCounts cohort_counts = summary.tally.cohort_removal_counts;
-  for (const auto [cohort, count] : summary.tally.get_counts(TallyKind::kCaughtAgents)) {
-    evacuated_count -= count;
-    cohort_counts.add_count(cohort, 0 - static_cast<uint32_t>(count));
-  }
-  uint64_t unborn_count = 0;
-  for (const auto [cohort, count] : summary.tally.get_counts(TallyKind::kCaughtUnbornAgents))
-    unborn_count += count;
-  caught_unborn_count += unborn_count;
-  removals.add_events(summary.tick, evacuated_count);
+  removals.add_events(summary.tick, summary.tally.removal_count);
   add_counts(exits, summary.tick, summary.tally.exit_counts);
   add_counts(doors, summary.tick, summary.tally.door_counts);
-  add_counts(cohorts, summary.tick, cohort_counts);
-  persons.add_summary(summary);
-  for (const auto [exit, count] : summary.tally.get_counts(TallyKind::kParkedCars))
-    parked_cars.at(exit).add_events(summary.tick, count);
-  hazards.add_summary(summary);
-  services.add_summary(summary);
-  caught_agents.add_events(summary.tick, summary.tally.removal_count - evacuated_count + unborn_count);
+  add_counts(cohorts, summary.tick, summary.tally.cohort_removal_counts);
 }
 
 std::optional<Tick> EvacuationReport::find_full_tick(const Catalog& catalog, uint32_t exit) const {
   const uint32_t capacity = catalog.get_exit_capacity(exit);
-  if (capacity == 0) return std::nullopt;
-  for (const auto& [tick, count] : exits[exit].get_steps()) {
-    if (count >= capacity + (parked_cars.empty() ? 0 : parked_cars[exit].count_events(tick))) return tick;
-  }
-  return std::nullopt;
+  return capacity == 0 ? std::nullopt : exits[exit].find_tick(capacity);
 }
 
 EvacuationReport build_evacuation_report(RunReader& reader, Tick max_tick) {
@@ -145,42 +119,25 @@ Json convert_report_to_json(const EvacuationReport& report, const Catalog& catal
                    {"seed", definition.seed},
                    {"closures", definition.added_closures},
                    {"openings", definition.added_openings}};
-  document["variant"] = definition.variant.empty() ? Json() : Json(definition.variant);
   if (definition.is_inferred()) document["seed"] = document["closures"] = document["openings"] = nullptr;
   document.update(convert_outcome_to_json(report, definition));
   document.update(convert_evacuation_times(report.removals, report.scheduled_count));
-  document.update(convert_persons_to_json(report.persons, catalog));
-  document.update(convert_hazards_to_json(report.hazards, catalog, definition));
   document["exits"] = convert_named_series(catalog.exit_ids, report.exits);
-  for (uint32_t exit = 0; exit < catalog.exit_ids.size() && !catalog.household_rows.empty(); ++exit)
-    document["exits"][catalog.exit_ids[exit]]["person_count"] = report.persons.get_exit_count(exit);
   for (uint32_t exit = 0; exit < catalog.exit_capacities.size(); ++exit) {
     if (catalog.exit_capacities[exit] == 0) continue;
     document["exits"][catalog.exit_ids[exit]].update(
         Json{{"capacity", catalog.exit_capacities[exit]},
              {"full_time", convert_to_seconds(report.find_full_tick(catalog, exit))}});
   }
-  for (uint32_t exit = 0; exit < catalog.exit_parking_counts.size(); ++exit) {
-    const uint32_t count = catalog.exit_parking_counts[exit];
-    if (count == 0) continue;
-    document["exits"][catalog.exit_ids[exit]].update(
-        Json{{"parking", count},
-             {"parked_count", report.parked_cars[exit].get_count()},
-             {"parking_full_time", convert_to_seconds(report.parked_cars[exit].find_tick(count))}});
-  }
-  document["services"] = convert_services_to_json(report.services, catalog, definition);
   document["doors"] = convert_named_series(catalog.door_ids, report.doors);
   Json::object_t groups;
   for (size_t index = 0; index < catalog.cohorts.size(); ++index) {
-    const uint32_t count = catalog.cohorts[index].count;
-    const PersonCounts counts = report.persons.sum_counts({{static_cast<uint32_t>(index)}});
+    const auto& [id, count] = catalog.cohorts[index];
     Json group = {{"agent_count", count},
                   {"removal_count", report.cohorts[index].get_count()},
-                  {"not_evacuated_count", count - report.cohorts[index].get_count()},
-                  {"person_count", counts.person_count},
-                  {"caught_count", counts.caught_count}};
+                  {"not_evacuated_count", count - report.cohorts[index].get_count()}};
     group.update(convert_evacuation_times(report.cohorts[index], count));
-    groups.emplace_back(catalog.cohorts[index].id, std::move(group));
+    groups.emplace_back(id, std::move(group));
   }
   document["groups"] = std::move(groups);
   return document;

@@ -5,10 +5,7 @@
 #include <tuple>
 #include <vector>
 
-#include "query/hazard_report.h"
-#include "query/person_report.h"
 #include "query/run_reader.h"
-#include "query/service_report.h"
 
 namespace throng {
 
@@ -51,7 +48,6 @@ struct EvacuationReport {
   void add_summary(const TickSummary& summary);
 
   uint64_t count_not_evacuated() const { return scheduled_count - removals.get_count(); }
-  uint64_t count_unborn() const { return scheduled_count - birth_count - caught_unborn_count; }
 
   /// The first tick by which `exit` had admitted its capacity; absent if it has none, or still has room.
   std::optional<Tick> find_full_tick(const Catalog& catalog, uint32_t exit) const;
@@ -67,30 +63,18 @@ struct EvacuationReport {
   uint64_t trapped_count = 0;
   /// StepTally::active_count.
   uint64_t active_count = 0;
-  /// Agents that a hazard has caught before their birth.
-  uint64_t caught_unborn_count = 0;
-  /// Without the caught, as are `cohorts`.
   EventSeries removals;
   /// Indexed like the catalog's lists.
   std::vector<EventSeries> exits;
   std::vector<EventSeries> doors;
   std::vector<EventSeries> cohorts;
-  PersonReport persons;
-  /// The cars that each exit has admitted to its `parking`; empty if no exit has any.
-  std::vector<EventSeries> parked_cars;
-  HazardReport hazards;
-  /// Born or not.
-  EventSeries caught_agents;
-  ServiceReport services;
 
   /// For compute_cached_result. The binding does not compile unless it has every member.
   auto get_fields() {
-    auto& [last, finished, live, scheduled, births, remaining, trapped, active, caught_unborn, removal_series,
-           exit_series, door_series, cohort_series, person_report, parked_series, hazard_report,
-           caught_series, service_report] = *this;
-    return std::tie(last, finished, live, scheduled, births, remaining, trapped, active, caught_unborn,
-                    removal_series, exit_series, door_series, cohort_series, person_report, parked_series,
-                    hazard_report, caught_series, service_report);
+    auto& [last, finished, live, scheduled, births, remaining, trapped, active, removal_series, exit_series,
+           door_series, cohort_series] = *this;
+    return std::tie(last, finished, live, scheduled, births, remaining, trapped, active, removal_series,
+                    exit_series, door_series, cohort_series);
   }
 };
 

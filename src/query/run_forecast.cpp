@@ -11,7 +11,6 @@ constexpr double kMinForecastShare = 0.1;
 constexpr double kRateWindowShare = 0.1;
 /// A last tick within this multiple of the present one is taken as the end, even without a rate.
 constexpr uint64_t kNearLastTickFactor = 10;
-constexpr std::chrono::seconds kTickRateWindow{30};
 
 }  // namespace
 
@@ -47,23 +46,6 @@ std::optional<Tick> RunForecast::predict_full_disk(double bytes_per_tick, double
   if (bytes_per_tick * (end->tick - tick) * end->get_mean_load_share() <= available_bytes)
     return std::nullopt;
   return tick + static_cast<Tick>(available_bytes / bytes_per_tick);
-}
-
-void RemainingTimeEstimator::add_sample(std::chrono::steady_clock::time_point time, Tick tick) {
-  samples_.push_back({time, tick});
-  while (samples_.size() > 2 && time - samples_.front().time > kTickRateWindow) samples_.pop_front();
-}
-
-std::optional<RemainingTimeEstimator::Estimate> RemainingTimeEstimator::estimate_end(
-    const RunForecast& forecast) const {
-  const std::optional<RunForecast::End> end = forecast.predict_end();
-  if (!end || samples_.empty()) return std::nullopt;
-  const Sample& first = samples_.front();
-  const Sample& last = samples_.back();
-  if (end->tick <= last.tick || last.tick <= first.tick) return std::nullopt;
-  const double seconds_per_tick =
-      std::chrono::duration<double>(last.time - first.time).count() / (last.tick - first.tick);
-  return Estimate{end->tick, (end->tick - last.tick) * end->get_mean_load_share() * seconds_per_tick};
 }
 
 }  // namespace throng

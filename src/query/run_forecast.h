@@ -1,7 +1,5 @@
 #pragma once
 
-#include <chrono>
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -44,29 +42,6 @@ class RunForecast {
   uint64_t trapped_count_ = 0;
   /// `removal_count_` at each whole second.
   std::vector<uint64_t> removal_counts_;
-};
-
-/// Turns a RunForecast into wall time, at the recent rate of ticks.
-class RemainingTimeEstimator {
- public:
-  /// The run had reached `tick` at `time`, which ascends from call to call.
-  void add_sample(std::chrono::steady_clock::time_point time, Tick tick);
-
-  struct Estimate {
-    Tick tick = 0;
-    /// From the last sample.
-    double remaining_seconds = 0;
-  };
-  /// Absent while `forecast` predicts no end, or the run does not advance.
-  std::optional<Estimate> estimate_end(const RunForecast& forecast) const;
-
- private:
-  struct Sample {
-    std::chrono::steady_clock::time_point time;
-    Tick tick = 0;
-  };
-
-  std::deque<Sample> samples_;
 };
 
 }  // namespace throng

@@ -17,8 +17,7 @@ struct EndWording {
 };
 
 /// Indexed by EndReason.
-constexpr std::array<EndWording, 7> kEndWordings = {{{"evacuated", "everybody had left at"},
-                                                     {"caught", "everybody had left or was caught at"},
+constexpr std::array<EndWording, 6> kEndWordings = {{{"evacuated", "everybody had left at"},
                                                      {"trapped", "the rest had no way out at"},
                                                      {"stalled", "it was ended for lack of progress at"},
                                                      {"duration", "cut off by the scenario's duration at"},
@@ -37,10 +36,8 @@ EndWording get_wording(const EvacuationReport& report, const RunDefinition& defi
 std::optional<EndReason> find_end_reason(const EvacuationReport& report, const RunDefinition& definition) {
   if (!report.is_finished) return std::nullopt;
   if (report.count_not_evacuated() == 0) return EndReason::kEvacuated;
-  if (report.count_not_evacuated() == report.caught_agents.get_count()) return EndReason::kCaught;
-  if (report.active_count == 0 && !definition.is_event_due(report.last_tick) &&
-      !report.hazards.is_arrival_due(definition, report.last_tick))
-    return EndReason::kTrapped;
+  const bool is_event_due = !definition.events.empty() && definition.events.back().tick >= report.last_tick;
+  if (report.active_count == 0 && !is_event_due) return EndReason::kTrapped;
   if (report.last_tick < definition.last_tick) {
     // Trapped agents may block a source, whose other agents then never appear.
     return report.trapped_count == report.remaining_count ? EndReason::kTrapped : EndReason::kStalled;
@@ -66,11 +63,10 @@ nlohmann::ordered_json convert_outcome_to_json(const EvacuationReport& report,
           {"end_reason", report.is_finished ? nlohmann::ordered_json(name) : nullptr},
           {"agent_count", report.scheduled_count},
           {"birth_count", report.birth_count},
-          {"unborn_count", report.count_unborn()},
+          {"unborn_count", report.scheduled_count - report.birth_count},
           {"removal_count", report.removals.get_count()},
           {"remaining_count", report.remaining_count},
           {"trapped_count", report.trapped_count},
-          {"caught_agent_count", report.caught_agents.get_count()},
           {"not_evacuated_count", report.count_not_evacuated()}};
 }
 
@@ -82,10 +78,9 @@ std::string describe_outcome(const EvacuationReport& report, const RunDefinition
   if (report.count_not_evacuated() == 0)
     return text + fmt::format("{0} of {0} agents evacuated", agent_count);
   std::vector<std::string> parts;
-  for (const auto& [count, label] : {std::pair(report.caught_agents.get_count(), "caught"),
-                                     {report.trapped_count, "trapped"},
+  for (const auto& [count, label] : {std::pair(report.trapped_count, "trapped"),
                                      {report.remaining_count - report.trapped_count, "still inside"},
-                                     {report.count_unborn(), "yet to appear"}}) {
+                                     {report.scheduled_count - report.birth_count, "yet to appear"}}) {
     if (count > 0) parts.push_back(fmt::format("{} {}", fmt::group_digits(count), label));
   }
   return text + fmt::format("{} of {} agents not evacuated ({})",

@@ -8,7 +8,7 @@
 
 namespace throng {
 
-enum class EndReason : uint8_t { kEvacuated, kCaught, kTrapped, kStalled, kDuration, kTicks, kUnknown };
+enum class EndReason : uint8_t { kEvacuated, kTrapped, kStalled, kDuration, kTicks, kUnknown };
 
 /// Absent unless the run is finished.
 std::optional<EndReason> find_end_reason(const EvacuationReport& report, const RunDefinition& definition);

@@ -4,7 +4,6 @@
 #include <array>
 #include <future>
 #include <numeric>
-#include <utility>
 
 #include "query/tick_replayer.h"
 #include "storage/indexed_history.h"
@@ -45,12 +44,10 @@ std::vector<Entity> merge_by_id(std::span<const std::vector<Entity>> parts) {
   return entities;
 }
 
-/// `catalog` without its shapes, which are not copied. It leaves `catalog` as it was.
-Catalog copy_header(Catalog& catalog) {
-  std::vector<Catalog::Shape> shapes = std::exchange(catalog.shapes, {});
-  Catalog header = catalog;
-  catalog.shapes = std::move(shapes);
-  return header;
+Catalog copy_header(const Catalog& catalog) {
+  const auto& [name, frame, bounds, levels, exit_ids, exit_capacities, door_ids, cohorts, shapes,
+               projected_crs] = catalog;
+  return {name, frame, bounds, levels, exit_ids, exit_capacities, door_ids, cohorts, {}, projected_crs};
 }
 
 /// `HistoryType` is History or IndexedHistory.
@@ -196,7 +193,7 @@ class HistoryRunReader final : public RunReader {
   }
 
   const RunDefinition definition_;
-  Catalog catalog_;
+  const Catalog catalog_;
   const Catalog catalog_header_;
   const Access access_history_;
   const std::shared_ptr<RecordSource> source_;
@@ -204,6 +201,13 @@ class HistoryRunReader final : public RunReader {
 };
 
 }  // namespace
+
+std::vector<DensityCell> RunReader::read_density(Tick tick) {
+  std::vector<DensityCell> cells;
+  for (const Bytes& payload : read_density_records(tick)) decode_density(payload, cells);
+  merge_density_cells(cells);
+  return cells;
+}
 
 EntityDifference RunReader::find_difference(RunReader& other, Tick tick) {
   auto others = std::async(std::launch::async, [&] { return other.read_entities(tick, kEverywhere); });

@@ -59,9 +59,7 @@ class RunReader {
   /// The payloads for decode_density, of a tick that the run's DensityGrid samples.
   virtual std::vector<Bytes> read_density_records(Tick tick) = 0;
   /// Their merged cells.
-  std::vector<DensityCell> read_density(Tick tick) { return merge_record_cells(read_density_records(tick)); }
-  /// Their merged road samples.
-  std::vector<RoadSample> read_roads(Tick tick) { return merge_record_roads(read_density_records(tick)); }
+  std::vector<DensityCell> read_density(Tick tick);
   /// The stored records, as in storage/record_range.h. `ticks` have one generation and are not thinned, and
   /// `regions` are distinct keys with one owner in the layout of the last.
   virtual std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> regions) = 0;

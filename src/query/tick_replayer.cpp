@@ -137,8 +137,7 @@ std::vector<Bytes> replay_density_records(RunReader& reader, const WorldLoader& 
   std::vector<Bytes> payloads;
   replay_tick(reader, load_world, tick, [&](const ReferenceSimulation& simulation) {
     for (const ReferenceSimulation::Tile& tile : simulation.get_tiles())
-      payloads.push_back(encode_density(grid, simulation.get_model().get_world().get_mesh(), tile.entities,
-                                        simulation.get_model().sample_roads(tick, tile.entities)));
+      payloads.push_back(encode_density(grid, simulation.get_model().get_world().get_mesh(), tile.entities));
   });
   return payloads;
 }

@@ -92,10 +92,8 @@ class ReferenceWriter {
         record.payload = tile.delta;
       }
       if (grid_.is_sampled(tick)) {
-        records[tiles.size() + index] = {
-            {index, RecordKind::kDensity},
-            encode_density(grid_, mesh_, tile.entities,
-                           simulation.get_model().sample_roads(tick, tile.entities))};
+        records[tiles.size() + index] = {{index, RecordKind::kDensity},
+                                         encode_density(grid_, mesh_, tile.entities)};
       }
     };
     pool_.run_loop(tiles.size(), encode_tile);

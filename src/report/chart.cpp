@@ -1,9 +1,7 @@
 #include "report/chart.h"
 
-#include <algorithm>
 #include <array>
 #include <cmath>
-#include <numeric>
 
 #include "base/units.h"
 #include "report/html.h"
@@ -24,34 +22,22 @@ constexpr std::array kColors = {"#0072b2", "#d55e00", "#009e73", "#cc79a7",
 
 /// An axis from zero, with round steps.
 struct Axis {
-  explicit Axis(double max_value)
-      : step(choose_round_step((max_value > 0 ? max_value : 1) / 6)),
-        step_count(std::max(1, static_cast<int>(std::ceil(max_value / step)))) {}
+  explicit Axis(double max_value) {
+    const double min_step = (max_value > 0 ? max_value : 1) / 6;
+    const double magnitude = std::pow(10, std::floor(std::log10(min_step)));
+    for (const double factor : {10, 5, 2, 1}) {
+      if (factor * magnitude >= min_step) step = factor * magnitude;
+    }
+    step_count = std::max(1, static_cast<int>(std::ceil(max_value / step)));
+  }
 
   double get_fraction(double value) const { return value / (step * step_count); }
 
-  double step;
-  int step_count;
+  double step = 1;
+  int step_count = 1;
 };
 
 }  // namespace
-
-double choose_round_step(double min_step) {
-  const double magnitude = std::pow(10, std::floor(std::log10(min_step)));
-  for (const double factor : {1, 2, 5}) {
-    if (factor * magnitude >= min_step) return factor * magnitude;
-  }
-  return 10 * magnitude;
-}
-
-std::vector<size_t> select_largest(const std::vector<double>& weights, size_t max_count) {
-  std::vector<size_t> indices(weights.size());
-  std::iota(indices.begin(), indices.end(), 0);
-  std::erase_if(indices, [&](size_t index) { return weights[index] <= 0; });
-  std::ranges::stable_sort(indices, std::greater(), [&](size_t index) { return weights[index]; });
-  indices.resize(std::min(indices.size(), max_count));
-  return indices;
-}
 
 Curve make_cumulative_curve(std::string label, const EventSeries& series, Tick last_tick) {
   Curve curve{std::move(label)};

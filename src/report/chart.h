@@ -13,14 +13,6 @@ struct Curve {
   std::vector<std::pair<double, double>> points;
 };
 
-inline constexpr size_t kMaxCurveCount = 8;
-
-/// The least of 1, 2 or 5 times a power of ten that is at least `min_step`, which is positive.
-double choose_round_step(double min_step);
-
-/// The indices of the `max_count` largest positive weights, in descending order of weight.
-std::vector<size_t> select_largest(const std::vector<double>& weights, size_t max_count);
-
 /// The cumulative count against seconds up to `last_tick`, with a bounded number of points.
 Curve make_cumulative_curve(std::string label, const EventSeries& series, Tick last_tick);
 

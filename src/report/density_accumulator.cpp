@@ -94,7 +94,6 @@ void DensityAccumulator::add_sample(Tick tick, const std::vector<DensityCell>& s
 
 DensitySummary DensityAccumulator::build_summary() const {
   DensitySummary summary = totals_;
-  summary.traffic = TrafficAccumulator(traffic_).take_summary();
   for (const auto& [key, row] : rows_) {
     for (const ColumnBlock& block : row.blocks)
       summary.cells.insert(summary.cells.end(), block.histories.begin(), block.histories.end());

@@ -14,15 +14,13 @@ class DensityAccumulator {
  public:
   /// `coverage` must outlive it.
   DensityAccumulator(const WalkableCoverage& coverage, DensityGrid grid)
-      : coverage_(coverage), totals_{std::move(grid)}, traffic_(totals_.grid.interval_ticks) {}
+      : coverage_(coverage), totals_{std::move(grid)} {}
 
   const DensityGrid& get_grid() const { return totals_.grid; }
 
   void add_samples(std::span<const MeasuredSample> samples, ThreadPool& pool);
   /// `stored_cells` are the merged cells of `tick`.
   void add_sample(Tick tick, const std::vector<DensityCell>& stored_cells);
-  /// `roads` are the merged samples of `tick`.
-  void add_roads(Tick tick, std::span<const RoadSample> roads) { traffic_.add_samples(tick, roads); }
 
   DensitySummary build_summary() const;
 
@@ -57,7 +55,6 @@ class DensityAccumulator {
   const WalkableCoverage& coverage_;
   /// Without cells.
   DensitySummary totals_;
-  TrafficAccumulator traffic_;
   /// By layer and row.
   std::map<std::pair<uint32_t, int32_t>, Row> rows_;
 };

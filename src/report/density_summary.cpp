@@ -3,16 +3,44 @@
 #include <tuple>
 #include <utility>
 
+#include "base/thread_pool.h"
 #include "query/cached_result.h"
-#include "report/density_reducer.h"
+#include "report/density_accumulator.h"
 
 namespace throng {
+namespace {
 
-DensitySummary summarize_samples(RunReader& reader, const WalkableCoverage& coverage, const DensityGrid& grid,
-                                 TickRange ticks, bool is_by_layer) {
-  return DensityReducer(reader, coverage, grid, ticks.first_tick, is_by_layer)
-      .finish_summary(ticks.last_tick);
+/// The threads also wait for a cluster's answers. The maximum bounds the concurrent requests to it.
+constexpr size_t kMinSampleThreadCount = 8;
+constexpr size_t kMaxSampleThreadCount = 16;
+/// A batch has about this many cells, but at least one sample for each of kMinSampleThreadCount threads.
+constexpr size_t kCellsPerBatch = 4 << 20;
+constexpr size_t kMaxBatchSampleCount = 1024;
+
+/// Adds the samples of `reader` up to `last_tick`.
+void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick, bool is_by_layer,
+                 DensityAccumulator& accumulator) {
+  const DensityGrid& grid = accumulator.get_grid();
+  const size_t sample_count = last_tick / grid.interval_ticks + 1;
+  ThreadPool pool(std::clamp(get_core_count(), kMinSampleThreadCount, kMaxSampleThreadCount));
+  size_t batch_size = kMinSampleThreadCount;
+  for (size_t first_sample = 0; first_sample < sample_count;) {
+    std::vector<MeasuredSample> samples(std::min(batch_size, sample_count - first_sample));
+    pool.run_loop(samples.size(), [&](size_t index, size_t) {
+      const auto tick = static_cast<Tick>((first_sample + index) * grid.interval_ticks);
+      std::vector<DensityCell> cells = reader.read_density(tick);
+      if (is_by_layer) cells = remove_surface_cells(std::move(cells));
+      samples[index] = measure_sample(coverage, grid, tick, cells);
+    });
+    accumulator.add_samples(samples, pool);
+    first_sample += samples.size();
+    // The batches grow gradually, since the first samples may be much emptier than the next.
+    batch_size = std::clamp(kCellsPerBatch / (samples.back().cells.size() + 1), kMinSampleThreadCount,
+                            std::min(2 * batch_size, kMaxBatchSampleCount));
+  }
 }
+
+}  // namespace
 
 const CellHistory& DensitySummary::get_history(const DensityCell& cell) const {
   return *std::ranges::lower_bound(cells, get_cell_key(cell), {},
@@ -43,10 +71,12 @@ DensitySummary summarize_density(RunReader& reader, const WalkableCoverage& cove
   summary.grid.interval_ticks = std::max(summary.grid.interval_ticks, min_interval_ticks);
   const bool is_whole_run =
       reader.find_cache() != nullptr && last_tick + 1 == reader.get_progress().committed_tick_count;
-  compute_cached_result(
-      is_whole_run && !is_by_layer ? reader.find_cache() : nullptr,
-      fmt::format("density-{}.bin", summary.grid.interval_ticks), summary,
-      [&] { summary = summarize_samples(reader, coverage, summary.grid, {0, last_tick}, is_by_layer); });
+  compute_cached_result(is_whole_run && !is_by_layer ? reader.find_cache() : nullptr,
+                        fmt::format("density-{}.bin", summary.grid.interval_ticks), summary, [&] {
+                          DensityAccumulator accumulator(coverage, summary.grid);
+                          add_samples(reader, coverage, last_tick, is_by_layer, accumulator);
+                          summary = accumulator.build_summary();
+                        });
   return summary;
 }
 

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "query/run_reader.h"
-#include "query/traffic_summary.h"
 #include "report/walkable_coverage.h"
 
 namespace throng {
@@ -40,8 +39,6 @@ struct DensitySummary {
   /// The time in which any cell was congested, and its sum over the persons in such cells.
   Tick congested_ticks = 0;
   uint64_t congested_person_ticks = 0;
-  /// Of the samples before the last tick.
-  TrafficSummary traffic;
 
   /// `cell` is one of `cells`.
   const CellHistory& get_history(const DensityCell& cell) const;
@@ -49,15 +46,9 @@ struct DensitySummary {
   /// For compute_cached_result: every member but the grid. The binding does not compile unless it has them
   /// all.
   auto get_fields() {
-    auto& [unused_grid, histories, ticks, person_ticks, roads] = *this;
-    return std::tie(histories, ticks, person_ticks, roads);
+    auto& [unused_grid, histories, ticks, person_ticks] = *this;
+    return std::tie(histories, ticks, person_ticks);
   }
-};
-
-/// The summary of a run's stored samples up to `last_tick`, by surface, which was built while it computed.
-struct FollowedDensity {
-  Tick last_tick = 0;
-  DensitySummary summary;
 };
 
 struct MapValue {
@@ -79,11 +70,6 @@ std::vector<MapValue> add_values(const std::vector<MapValue>& a, std::vector<Map
 
 /// The change of each cell's CellHistory::crowded_person_ticks from `baseline` to `variant`.
 std::vector<MapValue> subtract_crowding(const DensitySummary& variant, const DensitySummary& baseline);
-
-/// Of the samples of `grid` in `ticks`, whose first is one. With `is_by_layer` it ignores their surface
-/// cells.
-DensitySummary summarize_samples(RunReader& reader, const WalkableCoverage& coverage, const DensityGrid& grid,
-                                 TickRange ticks, bool is_by_layer = false);
 
 /// Reads the samples up to `last_tick`, at least `min_interval_ticks` apart. With `is_by_layer` it ignores
 /// their surface cells.

@@ -3,18 +3,38 @@
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
-#include "report/location_names.h"
+#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {
 
 using Json = nlohmann::ordered_json;
+using Kind = Catalog::Shape::Kind;
 
 /// Cells within this many cells of a hot spot belong to it.
 constexpr int32_t kHotSpotRadius = 5;
+constexpr double kMaxLandmarkDistanceMm = 12'000;
 constexpr size_t kWorsenedLocationCount = 5;
 /// The largest sums are sought around this many of the largest cells.
 constexpr size_t kCandidateCount = 30;
+
+double measure_distance(const Catalog::Shape& shape, const Point3& position) {
+  const Point2 point = {position.x, position.y};
+  double distance_mm = INFINITY;
+  for (const std::vector<Point3>& ring : shape.rings) {
+    for (size_t index = 0; index < ring.size(); ++index) {
+      const Point3& start = ring[index];
+      const Point3& end = ring[(index + 1) % ring.size()];
+      const Point2 nearest = find_nearest_point({start.x, start.y}, {end.x, end.y}, point);
+      const double share = compute_distance({start.x, start.y}, nearest) /
+                           std::max(compute_distance({start.x, start.y}, {end.x, end.y}), 1.0);
+      // A connector can pass far above or below `position`.
+      const double height_mm = start.z + share * (end.z - start.z) - position.z;
+      distance_mm = std::min(distance_mm, std::hypot(compute_distance(point, nearest), height_mm));
+    }
+  }
+  return distance_mm;
+}
 
 }  // namespace
 
@@ -49,16 +69,24 @@ Json convert_position(const CoordinateConverter& converter, const Point3& positi
 Json locate_cell(const Catalog& catalog, const DensityGrid& grid, const DensityCell& cell) {
   const Point3 center = get_cell_center(grid, cell);
   Json location = convert_position(CoordinateConverter(catalog.frame), center);
-  const Catalog::Shape* passage = find_nearby_passage(catalog, grid, center);
-  location["near"] = passage == nullptr ? Json() : Json(passage->id);
-  location["location"] = describe_position(catalog, grid, center);
+  location["near"] = nullptr;
+  double min_distance_mm = kMaxLandmarkDistanceMm;
+  for (const Catalog::Shape& shape : catalog.shapes) {
+    if (shape.kind != Kind::kExit && shape.kind != Kind::kDoor && shape.kind != Kind::kConnector) continue;
+    if (!is_in_layer(grid, shape, cell.layer)) continue;
+    if (const double distance_mm = measure_distance(shape, center); distance_mm < min_distance_mm) {
+      min_distance_mm = distance_mm;
+      location["near"] = shape.id;
+    }
+  }
   return location;
 }
 
 std::string describe_location(const Json& location) {
-  if (location.contains("location")) return location["location"];
-  return fmt::format("({}, {}, {})", location["x"].get<double>(), location["y"].get<double>(),
-                     location["z"].get<double>());
+  const std::string position = fmt::format("({}, {}, {})", location["x"].get<double>(),
+                                           location["y"].get<double>(), location["z"].get<double>());
+  const Json landmark = location.value("near", Json());
+  return landmark.is_null() ? position : fmt::format("{} near {}", position, landmark.get<std::string>());
 }
 
 std::vector<HotSpot> find_worsened_locations(std::vector<MapValue> changes) {

@@ -24,11 +24,10 @@ Point3 get_cell_center(const DensityGrid& grid, const DensityCell& cell);
 /// {x, y, z} in scenario coordinates.
 nlohmann::ordered_json convert_position(const CoordinateConverter& converter, const Point3& position);
 
-/// The position of `cell`; as `near` the ID of the nearest exit, door or connector, or null; and as
-/// `location` the result of describe_position.
+/// The position of `cell`, and as `near` the ID of the nearest exit, door or connector, or null.
 nlohmann::ordered_json locate_cell(const Catalog& catalog, const DensityGrid& grid, const DensityCell& cell);
 
-/// The `location` of a result of locate_cell, or the coordinates of one of convert_position.
+/// A result of locate_cell in words.
 std::string describe_location(const nlohmann::ordered_json& location);
 
 /// The locations with the largest sums of positive `changes`, which are of CellHistory::crowded_person_ticks.

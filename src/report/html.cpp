@@ -23,14 +23,10 @@ svg text { font-size: 12px; fill: #566070 }
 .note, .entry { font-size: 0.85em; color: #566070 }
 .entry { display: inline-block; margin-right: 1em }
 .entry i { display: inline-block; border: 0.43em solid; margin-right: 0.3em }
-.summary .table { max-height: none }
 .ranking .table { max-height: none; font-size: 0.9em }
 .ranking th, .ranking td { padding: 0.25em 0.5em }
 .ranking :is(th, td):nth-last-child(-n + 3) { text-align: left }
 .maps .figures { grid-template-columns: repeat(auto-fit, minmax(max(280px, 40%), 1fr)) }
-.answer { font-size: 1.3em; font-weight: 600 }
-p { overflow-wrap: anywhere }
-.key { display: inline-block; margin-right: 1em; font-size: 0.85em; overflow-wrap: anywhere }
 .warning { border-left: 4px solid #c4161c; padding-left: 0.7em; font-weight: 600 }
 @media print {
   body { font-size: 11px; margin: 0 }
@@ -81,14 +77,6 @@ std::string render_paragraph(std::string_view text, bool is_warning) {
   return text.empty()
              ? std::string()
              : fmt::format("<p{}>{}</p>\n", is_warning ? " class=\"warning\"" : "", escape_html(text));
-}
-
-std::string render_answer(std::string_view text) {
-  return text.empty() ? std::string() : fmt::format("<p class=\"answer\">{}</p>\n", escape_html(text));
-}
-
-std::string render_note(std::string_view text) {
-  return fmt::format("<p class=\"note\">{}</p>\n", escape_html(text));
 }
 
 std::string render_figures(const std::string& figures) {

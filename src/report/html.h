@@ -25,12 +25,6 @@ std::string render_table(const Table& table);
 /// Empty without `text`.
 std::string render_paragraph(std::string_view text, bool is_warning = false);
 
-/// The sentence with which a page starts; empty without `text`.
-std::string render_answer(std::string_view text);
-
-/// A paragraph in small print.
-std::string render_note(std::string_view text);
-
 /// The HTML `figures`, side by side.
 std::string render_figures(const std::string& figures);
 

@@ -2,7 +2,6 @@
 
 #include "reference/reference_simulation.h"
 #include "report/density_accumulator.h"
-#include "storage/road_samples.h"
 
 namespace throng {
 namespace {
@@ -19,34 +18,21 @@ std::vector<DensityCell> sample_density(const DensityGrid& grid, const Mesh& mes
   return cells;
 }
 
-std::vector<RoadSample> sample_roads(Tick tick, const ReferenceSimulation& simulation) {
-  std::vector<RoadSample> roads;
-  for (const ReferenceSimulation::Tile& tile : simulation.get_tiles())
-    std::ranges::copy(simulation.get_model().sample_roads(tick, tile.entities), std::back_inserter(roads));
-  merge_road_samples(roads);
-  return roads;
-}
-
 void compute_run(PairedStudy& study, size_t run, size_t thread_count) {
-  const StudyWorld& world = study.get_world(run);
-  const Model model(world.world, study.make_definition(run));
+  const Model model(study.get_plan().world, study.make_definition(run));
   ThreadPool pool(thread_count);
-  EvacuationReport report(world.catalog);
-  MeasurementReport measurements(world.catalog);
-  DensityAccumulator density(world.coverage, world.grid);
+  EvacuationReport report(study.get_catalog());
+  DensityAccumulator density(study.get_coverage(), study.get_grid());
   for (ReferenceSimulation simulation(model, pool);; simulation.advance_tick()) {
     report.add_summary(simulation.get_summary());
-    measurements.add_summary(simulation.get_summary());
-    if (world.grid.is_sampled(report.last_tick))
+    if (study.get_grid().is_sampled(report.last_tick))
       density.add_sample(report.last_tick,
-                         sample_density(world.grid, model.get_world().get_mesh(), simulation));
+                         sample_density(study.get_grid(), model.get_world().get_mesh(), simulation));
     study.add_computed_ticks(1);
     if (simulation.is_finished()) break;
-    if (world.grid.is_sampled(report.last_tick))
-      density.add_roads(report.last_tick, sample_roads(report.last_tick, simulation));
   }
   report.is_finished = true;
-  study.add_result(run, report, measurements, density.build_summary());
+  study.add_result(run, report, density.build_summary());
 }
 
 }  // namespace
@@ -55,9 +41,7 @@ void run_study_locally(PairedStudy& study, size_t thread_count) {
   const size_t run_count = study.get_run_count();
   const size_t seed_count = study.get_plan().seed_count;
   const size_t case_count = study.get_plan().cases.size();
-  uint64_t agent_count = 1;
-  for (const StudyCase& study_case : study.get_plan().cases)
-    agent_count = std::max(agent_count, study_case.world->catalog.count_agents());
+  const uint64_t agent_count = std::max<uint64_t>(study.get_catalog().count_agents(), 1);
   ThreadPool pool(
       std::clamp<size_t>(kMaxConcurrentAgentCount / agent_count, 1, std::min(thread_count, run_count)));
   pool.run_loop(run_count, [&](size_t item, size_t) {

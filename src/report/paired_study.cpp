@@ -2,13 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numeric>
-#include <unordered_map>
 
 #include "base/units.h"
 #include "query/run_outcome.h"
-#include "report/district_statistics.h"
 #include "report/hot_spots.h"
 #include "report/statistics.h"
 #include "report/study_verdict.h"
@@ -25,6 +22,11 @@ constexpr size_t kMaxListedPassageCount = 5;
 constexpr size_t kMeanTimeIndex = 3;
 constexpr size_t kNotEvacuatedIndex = 4;
 
+/// Null for NaN.
+Json round_value(double value) {
+  return std::isnan(value) ? Json() : Json(std::round(value * 100) / 100 + 0.0);
+}
+
 DensityGrid choose_study_grid(const Catalog& catalog) {
   DensityGrid grid = choose_density_grid(catalog);
   grid.interval_ticks = choose_retention(catalog, 1).interval_ticks;
@@ -32,8 +34,8 @@ DensityGrid choose_study_grid(const Catalog& catalog) {
 }
 
 /// Corrects the `p_value` of each measure in `differences` that has one, and adds the verdicts. The measures
-/// of whole runs are one such family and those of groups, zones and other parts another, each with half of
-/// the significance level, so that a thousand groups do not hide a change of the whole.
+/// of whole runs are one such family and those of groups another, each with half of the significance level,
+/// so that a thousand groups do not hide a change of the whole.
 void judge_family(const std::vector<Json*>& differences) {
   std::vector<Json*> tests;
   std::vector<double> p_values;
@@ -57,11 +59,6 @@ void judge_variants(Json& variants) {
   for (Json& variant : variants) {
     whole_differences.push_back(&variant["difference"]);
     for (Json& group : variant["groups"]) group_differences.push_back(&group);
-    for (const SubjectSection& section : kSubjectSections) {
-      for (Json& subject : variant[section.key]) {
-        if (subject.contains("difference")) group_differences.push_back(&subject["difference"]);
-      }
-    }
   }
   judge_family(whole_differences);
   judge_family(group_differences);
@@ -87,24 +84,13 @@ int64_t count_harmed_agents(const Json& variant, const Json& baseline) {
   return count;
 }
 
-/// The persons whom `variant` adds to those not evacuated, and then the latest clearance time that both it
-/// and the baseline always reach, up to 90%. Zero unless the study is of a district, whose cases can have
-/// other agents.
-std::pair<double, double> measure_district_harm(const Json& variant) {
-  if (!has_person_results(variant)) return {};
-  const Json& difference = variant["difference"];
-  const Json& time = difference[kClearanceTimes[difference[kClearanceTimes[1].key].is_null() ? 0 : 1].key];
-  return {difference[kNotExitedCount.key]["mean"], time.is_null() ? 0 : time["mean"].get<double>()};
-}
-
 /// `mean_times` has the mean time of those who leave, for each variant. It compares variants that leave
 /// equally many agents behind, which have no paired difference if the baseline leaves another number.
 void rank_variants(Json& variants, const Json& baseline, const std::vector<double>& mean_times) {
   std::vector<size_t> ranking(variants.size());
   std::iota(ranking.begin(), ranking.end(), 0);
   std::ranges::stable_sort(ranking, {}, [&](size_t index) {
-    const auto [person_count, clearance_seconds] = measure_district_harm(variants[index]);
-    return std::tuple(-person_count, -clearance_seconds, -count_harmed_agents(variants[index], baseline),
+    return std::tuple(-count_harmed_agents(variants[index], baseline),
                       -measure_harm(variants[index]["difference"]).first, -mean_times[index],
                       describe_case(variants[index]));
   });
@@ -118,28 +104,17 @@ std::pair<double, double> measure_harm(const Json& difference) {
   return {difference[kNotEvacuatedCount.key]["mean"], time.is_null() ? 0 : time["mean"].get<double>()};
 }
 
-StudyWorld::StudyWorld(std::shared_ptr<const World> compiled_world)
-    : world(std::move(compiled_world)),
-      catalog(parse_catalog(world->get_catalog_bytes())),
-      grid(choose_study_grid(catalog)),
-      coverage(catalog, grid) {}
-
-PairedStudy::PairedStudy(StudyPlan plan) : plan_(std::move(plan)), results_(get_run_count()) {
-  for (const StudyCase& study_case : plan_.cases) {
-    const Catalog& catalog = study_case.world->catalog;
-    totals_.push_back({std::vector<double>(catalog.exit_ids.size() + catalog.door_ids.size())});
-    const Population& population = study_case.world->world->get_population();
-    for (const Measure& measure :
-         list_district_measures(catalog, population.first_vehicle_cohort < population.cohorts.size())) {
-      const auto get_key = [](const Measure& other) { return std::string_view(other.key); };
-      if (std::ranges::find(district_measures_, measure.key, get_key) == district_measures_.end())
-        district_measures_.push_back(measure);
-    }
-  }
-}
+PairedStudy::PairedStudy(StudyPlan plan)
+    : plan_(std::move(plan)),
+      catalog_(parse_catalog(plan_.world->get_catalog_bytes())),
+      grid_(choose_study_grid(catalog_)),
+      coverage_(catalog_, grid_),
+      results_(get_run_count()),
+      totals_(plan_.cases.size(),
+              {std::vector<double>(catalog_.exit_ids.size() + catalog_.door_ids.size())}) {}
 
 RunDefinition PairedStudy::make_definition(size_t run) const {
-  RunDefinition definition = plan_.cases[run % plan_.cases.size()].definition;
+  RunDefinition definition = plan_.cases[run % plan_.cases.size()];
   definition.seed += run / plan_.cases.size();
   return definition;
 }
@@ -158,26 +133,21 @@ PairedStudy::MeasureValues PairedStudy::measure_removals(const EventSeries& remo
           remaining_count};
 }
 
-void PairedStudy::add_result(size_t run, const EvacuationReport& report,
-                             const MeasurementReport& measurements, const DensitySummary& density) {
+void PairedStudy::add_result(size_t run, const EvacuationReport& report, const DensitySummary& density) {
   const RunDefinition definition = make_definition(run);
-  auto& [row, values, district] = results_[run];
+  auto& [row, values] = results_[run];
   for (size_t cohort = 0; cohort < report.cohorts.size(); ++cohort)
-    values.push_back(
-        measure_removals(report.cohorts[cohort], get_world(run).catalog.cohorts[cohort].count, NAN));
+    values.push_back(measure_removals(report.cohorts[cohort], catalog_.cohorts[cohort].count, NAN));
   const MeasureValues& whole = values.emplace_back(
       measure_removals(report.removals, report.scheduled_count, static_cast<double>(report.remaining_count)));
   row["seed"] = definition.seed;
   for (size_t index = 0; index < kMeanTimeIndex; ++index)
-    row[kStudyMeasures[index].key] = round_statistic(whole[index]);
+    row[kStudyMeasures[index].key] = round_value(whole[index]);
   const Json outcome = convert_outcome_to_json(report, definition);
   for (const char* key : {"remaining_count", "ticks", "end_reason", "removal_count", "not_evacuated_count",
                           "trapped_count", "unborn_count"})
     row[key] = outcome[key];
-  row[kMeanEvacuationTime.key] = round_statistic(whole[kMeanTimeIndex]);
-  district = measure_district(get_world(run).catalog, definition, district_measures_, report, measurements,
-                              density.traffic);
-  for (const Measure& measure : district_measures_) row[measure.key] = district[measure.key];
+  row[kMeanEvacuationTime.key] = round_value(whole[kMeanTimeIndex]);
 
   std::vector<MapValue> crowding = collect_values(density, &CellHistory::crowded_person_ticks);
   std::erase_if(crowding, [](const MapValue& entry) { return entry.value == 0; });
@@ -191,116 +161,91 @@ void PairedStudy::add_result(size_t run, const EvacuationReport& report,
   ++finished_run_count_;
 }
 
-std::vector<PairedStudy::CohortPair> PairedStudy::pair_cohorts(size_t case_index) const {
-  std::unordered_map<std::string_view, size_t> baseline_indices;
-  for (const Catalog::Cohort& cohort : get_world(0).catalog.cohorts)
-    baseline_indices.emplace(cohort.id, baseline_indices.size());
-  std::vector<CohortPair> pairs;
-  const std::vector<Catalog::Cohort>& cohorts = get_world(case_index).catalog.cohorts;
-  for (size_t index = 0; index < cohorts.size(); ++index) {
-    if (const auto entry = baseline_indices.find(cohorts[index].id); entry != baseline_indices.end())
-      pairs.push_back({index, entry->second});
-  }
-  return pairs;
+bool PairedStudy::has_same_counts(size_t run, size_t cohort) const {
+  const std::vector<MeasureValues>& values = results_[run].values;
+  const std::vector<MeasureValues>& baseline = results_[get_baseline_run(run)].values;
+  const auto get_count = [](const MeasureValues& measures) { return measures[kNotEvacuatedIndex]; };
+  return cohort < catalog_.cohorts.size() ? get_count(values[cohort]) == get_count(baseline[cohort])
+                                          : std::ranges::equal(values, baseline, {}, get_count, get_count);
 }
 
-PairedStudy::CohortPair PairedStudy::pair_all_agents(size_t case_index) const {
-  return {get_world(case_index).catalog.cohorts.size(), get_world(0).catalog.cohorts.size()};
-}
-
-bool PairedStudy::has_same_counts(size_t run, std::span<const CohortPair> cohorts) const {
-  return std::ranges::all_of(cohorts, [&](const CohortPair& cohort) {
-    return results_[run].values[cohort.own][kNotEvacuatedIndex] ==
-           results_[get_baseline_run(run)].values[cohort.baseline][kNotEvacuatedIndex];
-  });
-}
-
-Json PairedStudy::summarize_case(size_t case_index, const CohortPair& cohort, bool is_paired) const {
-  const bool is_whole = cohort.own == pair_all_agents(case_index).own;
-  std::vector<CohortPair> counted_cohorts = is_whole ? pair_cohorts(case_index) : std::vector<CohortPair>();
-  counted_cohorts.push_back(cohort);
+Json PairedStudy::summarize_case(size_t case_index, size_t cohort, bool is_paired) const {
   Json summary;
-  for (size_t measure = 0; measure < (is_whole ? kStudyMeasures.size() : kNotEvacuatedIndex + 1); ++measure) {
+  for (size_t measure = 0; measure < kStudyMeasures.size(); ++measure) {
+    if (measure > kNotEvacuatedIndex && cohort < catalog_.cohorts.size()) break;
     std::vector<double> sample;
     for (size_t run = case_index; run < get_run_count(); run += plan_.cases.size()) {
-      const MeasureValues& values = results_[run].values[cohort.own];
-      const MeasureValues& baseline = results_[get_baseline_run(run)].values[cohort.baseline];
+      const MeasureValues& values = results_[run].values[cohort];
+      const MeasureValues& baseline = results_[get_baseline_run(run)].values[cohort];
       // The mean time falls when the slowest never leave.
-      const bool is_biased = measure == kMeanTimeIndex && (is_paired ? !has_same_counts(run, counted_cohorts)
-                                                                     : values[kNotEvacuatedIndex] != 0);
+      const bool is_biased = measure == kMeanTimeIndex &&
+                             (is_paired ? !has_same_counts(run, cohort) : values[kNotEvacuatedIndex] != 0);
       sample.push_back(is_biased ? NAN : values[measure] - (is_paired ? baseline[measure] : 0));
     }
-    summary[kStudyMeasures[measure].key] =
-        summarize_sample(std::move(sample), measure < kNotEvacuatedIndex ? convert_ticks_to_seconds(1) : 1,
-                         is_paired && measure <= kNotEvacuatedIndex);
+    Json& result = summary[kStudyMeasures[measure].key];
+    // Omitting the slowest runs would bias the statistics.
+    if (std::ranges::any_of(sample, [](double value) { return std::isnan(value); })) continue;
+    const bool has_changed = std::ranges::any_of(sample, [](double value) { return value != 0; });
+    const auto [mean, percentile, deviation, half_width, p_value] =
+        compute_statistics(std::move(sample), measure < kNotEvacuatedIndex ? convert_ticks_to_seconds(1) : 1);
+    result = {{"mean", round_value(mean)},
+              {"standard_deviation", round_value(deviation)},
+              {"percentile_95", round_value(percentile)},
+              {"confidence_interval", std::isnan(half_width) ? Json()
+                                                             : Json{round_value(mean - half_width),
+                                                                    round_value(mean + half_width)}}};
+    if (!is_paired || measure > kNotEvacuatedIndex) continue;
+    result["p_value"] = has_changed && !std::isnan(p_value) ? Json(p_value) : Json();
+    result["is_beyond_chance"] = false;
   }
   return summary;
 }
 
-Json PairedStudy::list_busier_passages(size_t case_index) const {
-  const auto list_passage_ids = [&](size_t index) {
-    const Catalog& catalog = get_world(index).catalog;
-    std::vector<std::string_view> ids(catalog.exit_ids.begin(), catalog.exit_ids.end());
-    ids.insert(ids.end(), catalog.door_ids.begin(), catalog.door_ids.end());
-    return ids;
-  };
-  std::unordered_map<std::string_view, double> baseline_counts;
-  for (const std::string_view id : list_passage_ids(0))
-    baseline_counts.emplace(id, totals_[0].passage_counts[baseline_counts.size()]);
-  const std::vector<std::string_view> ids = list_passage_ids(case_index);
-  std::multimap<double, size_t, std::greater<>> added_counts;
-  for (size_t passage = 0; passage < ids.size(); ++passage) {
-    const double count =
-        (totals_[case_index].passage_counts[passage] - baseline_counts[ids[passage]]) / plan_.seed_count;
-    if (count >= 1) added_counts.emplace(count, passage);
-  }
-  Json passages = Json::array();
-  for (const auto& [count, passage] : added_counts) {
-    if (passages.size() == kMaxListedPassageCount) break;
-    passages.push_back({{"id", ids[passage]},
-                        {"kind", passage < get_world(case_index).catalog.exit_ids.size() ? "exit" : "door"},
-                        {"added_count", round_statistic(count)}});
-  }
-  return passages;
-}
-
 void PairedStudy::add_effects(size_t case_index, Json& variant) const {
-  const StudyWorld& world = get_world(case_index);
-  variant["difference"] = summarize_case(case_index, pair_all_agents(case_index), true);
+  variant["difference"] = summarize_case(case_index, catalog_.cohorts.size(), true);
   Json::object_t groups;
-  for (const CohortPair& cohort : pair_cohorts(case_index)) {
+  for (size_t cohort = 0; cohort < catalog_.cohorts.size(); ++cohort) {
     const auto is_changed = [&](size_t run) {
       const auto is_same = [](double a, double b) { return a == b || (std::isnan(a) && std::isnan(b)); };
-      return !std::ranges::equal(results_[run].values[cohort.own],
-                                 results_[get_baseline_run(run)].values[cohort.baseline], is_same);
+      return !std::ranges::equal(results_[run].values[cohort], results_[get_baseline_run(run)].values[cohort],
+                                 is_same);
     };
     size_t run = case_index;
     while (run < get_run_count() && !is_changed(run)) run += plan_.cases.size();
     if (run < get_run_count())
-      groups.emplace_back(world.catalog.cohorts[cohort.own].id, summarize_case(case_index, cohort, true));
+      groups.emplace_back(catalog_.cohorts[cohort].id, summarize_case(case_index, cohort, true));
   }
   variant["groups"] = std::move(groups);
-  variant["busier_passages"] = list_busier_passages(case_index);
 
+  const CaseTotals& totals = totals_[case_index];
+  const double seed_count = plan_.seed_count;
+  const auto get_added_count = [&](size_t passage) {
+    return (totals.passage_counts[passage] - totals_[0].passage_counts[passage]) / seed_count;
+  };
+  std::vector<size_t> passages(totals.passage_counts.size());
+  std::iota(passages.begin(), passages.end(), 0);
+  std::erase_if(passages, [&](size_t passage) { return get_added_count(passage) < 1; });
+  std::ranges::stable_sort(passages, std::greater(), get_added_count);
+  passages.resize(std::min(passages.size(), kMaxListedPassageCount));
+  variant["busier_passages"] = Json::array();
+  for (const size_t passage : passages) {
+    const size_t exit_count = catalog_.exit_ids.size();
+    variant["busier_passages"].push_back(
+        {{"id", passage < exit_count ? catalog_.exit_ids[passage] : catalog_.door_ids[passage - exit_count]},
+         {"kind", passage < exit_count ? "exit" : "door"},
+         {"added_count", round_value(get_added_count(passage))}});
+  }
+
+  std::vector<MapValue> changes = add_values(totals.crowding, totals_[0].crowding, -1);
+  for (MapValue& change : changes) change.value /= seed_count;
   variant["worsened_locations"] = Json::array();
-  if (world.grid != get_world(0).grid || world.catalog.frame != get_world(0).catalog.frame) return;
-  std::vector<MapValue> changes = add_values(totals_[case_index].crowding, totals_[0].crowding, -1);
-  for (MapValue& change : changes) change.value /= plan_.seed_count;
   for (const HotSpot& spot : find_worsened_locations(std::move(changes)))
-    variant["worsened_locations"].push_back(convert_worsened_location(world.catalog, world.grid, spot));
-}
-
-std::vector<const Json*> PairedStudy::list_district_results(size_t case_index) const {
-  std::vector<const Json*> runs;
-  for (size_t run = case_index; run < get_run_count(); run += plan_.cases.size())
-    runs.push_back(&results_[run].district);
-  return runs;
+    variant["worsened_locations"].push_back(convert_worsened_location(catalog_, grid_, spot));
 }
 
 Json PairedStudy::convert_to_json() const {
-  const Catalog& catalog = get_world(0).catalog;
   Json study = {
-      {"name", catalog.name}, {"seed_count", plan_.seed_count}, {"agent_count", catalog.count_agents()}};
+      {"name", catalog_.name}, {"seed_count", plan_.seed_count}, {"agent_count", catalog_.count_agents()}};
   for (size_t index = 0; index < plan_.cases.size(); ++index) {
     Json rows;
     Json end_reasons;
@@ -309,18 +254,12 @@ Json PairedStudy::convert_to_json() const {
       count = count.is_null() ? 1 : count.get<int>() + 1;
       rows.push_back(results_[run].row);
     }
-    const RunDefinition& definition = plan_.cases[index].definition;
-    Json result = {{"variant", definition.variant.empty() ? Json() : Json(definition.variant)},
-                   {"closures", definition.added_closures},
-                   {"openings", definition.added_openings},
-                   {"agent_count", get_world(index).catalog.count_agents()},
-                   {"person_count", get_world(index).catalog.count_persons()},
+    Json result = {{"closures", plan_.cases[index].added_closures},
+                   {"openings", plan_.cases[index].added_openings},
                    {"incomplete_count", plan_.seed_count - end_reasons.value("evacuated", 0U)},
                    {"end_reasons", end_reasons},
-                   {"statistics", summarize_case(index, pair_all_agents(index), false)}};
+                   {"statistics", summarize_case(index, catalog_.cohorts.size(), false)}};
     if (index > 0) add_effects(index, result);
-    add_district_statistics(district_measures_, list_district_results(index),
-                            index > 0 ? list_district_results(0) : std::vector<const Json*>(), result);
     result["runs"] = std::move(rows);
     (index == 0 ? study["baseline"] : study["variants"].emplace_back()) = std::move(result);
   }

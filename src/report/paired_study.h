@@ -6,34 +6,16 @@
 #include <vector>
 
 #include "query/evacuation_report.h"
-#include "query/measurement_report.h"
 #include "report/density_summary.h"
 #include "report/measures.h"
 #include "world/world.h"
 
 namespace throng {
 
-/// A world of a study, and what the results of its runs are measured with.
-struct StudyWorld {
-  explicit StudyWorld(std::shared_ptr<const World> compiled_world);
-  StudyWorld(const StudyWorld&) = delete;
-
-  std::shared_ptr<const World> world;
-  Catalog catalog;
-  /// Its interval is that of a run's retention, so that a cluster need not keep other ticks.
-  DensityGrid grid;
-  WalkableCoverage coverage;
-};
-
-struct StudyCase {
-  /// The baseline's, unless the variant has a patch.
-  std::shared_ptr<const StudyWorld> world;
-  RunDefinition definition;
-};
-
 struct StudyPlan {
+  std::shared_ptr<const World> world;
   /// The baseline, then the variants. Pair i runs each with its seed + i.
-  std::vector<StudyCase> cases;
+  std::vector<RunDefinition> cases;
   uint32_t seed_count = 0;
 };
 
@@ -48,15 +30,17 @@ class PairedStudy {
   explicit PairedStudy(StudyPlan plan);
 
   const StudyPlan& get_plan() const { return plan_; }
-  const StudyWorld& get_world(size_t run) const { return *plan_.cases[run % plan_.cases.size()].world; }
+  const Catalog& get_catalog() const { return catalog_; }
+  /// Its interval is that of a run's retention, so that a cluster need not keep other ticks.
+  const DensityGrid& get_grid() const { return grid_; }
+  const WalkableCoverage& get_coverage() const { return coverage_; }
 
   size_t get_run_count() const { return plan_.cases.size() * plan_.seed_count; }
   size_t get_baseline_run(size_t run) const { return run - run % plan_.cases.size(); }
   RunDefinition make_definition(size_t run) const;
 
-  /// These are thread-safe. `report` is of a finished run, and `density` is on the grid of its world.
-  void add_result(size_t run, const EvacuationReport& report, const MeasurementReport& measurements,
-                  const DensitySummary& density);
+  /// These are thread-safe. `report` is of a finished run, and `density` is on get_grid.
+  void add_result(size_t run, const EvacuationReport& report, const DensitySummary& density);
   void add_computed_ticks(uint64_t tick_count) { computed_tick_count_ += tick_count; }
   size_t get_finished_run_count() const { return finished_run_count_; }
   uint64_t get_computed_tick_count() const { return computed_tick_count_; }
@@ -73,13 +57,6 @@ class PairedStudy {
     nlohmann::ordered_json row;
     /// Of each cohort, and then of all agents.
     std::vector<MeasureValues> values;
-    /// The result of measure_district.
-    nlohmann::ordered_json district;
-  };
-  /// Indices of RunResult::values.
-  struct CohortPair {
-    size_t own = 0;
-    size_t baseline = 0;
   };
   /// Integers that are summed over the seeds.
   struct CaseTotals {
@@ -91,22 +68,17 @@ class PairedStudy {
 
   static MeasureValues measure_removals(const EventSeries& removals, uint64_t agent_count,
                                         double remaining_count);
-  /// The cohorts that a case and the baseline both have, by ID.
-  std::vector<CohortPair> pair_cohorts(size_t case_index) const;
-  CohortPair pair_all_agents(size_t case_index) const;
-  /// Whether `run` leaves as many agents behind as its baseline, of each of `cohorts`.
-  bool has_same_counts(size_t run, std::span<const CohortPair> cohorts) const;
-  /// The statistics of each measure of `cohort`, or of its differences from the baseline.
-  nlohmann::ordered_json summarize_case(size_t case_index, const CohortPair& cohort, bool is_paired) const;
-  nlohmann::ordered_json list_busier_passages(size_t case_index) const;
+  /// Whether `run` leaves as many agents behind as its baseline: of `cohort`, or of each one if that is all
+  /// agents.
+  bool has_same_counts(size_t run, size_t cohort) const;
+  /// The statistics of each measure of `values[cohort]`, or of its differences from the baseline.
+  nlohmann::ordered_json summarize_case(size_t case_index, size_t cohort, bool is_paired) const;
   void add_effects(size_t case_index, nlohmann::ordered_json& variant) const;
 
-  /// RunResult::district of each seed.
-  std::vector<const nlohmann::ordered_json*> list_district_results(size_t case_index) const;
-
   const StudyPlan plan_;
-  /// Those that any case has.
-  std::vector<Measure> district_measures_;
+  const Catalog catalog_;
+  const DensityGrid grid_;
+  const WalkableCoverage coverage_;
   std::vector<RunResult> results_;
   std::mutex totals_mutex_;
   std::vector<CaseTotals> totals_;

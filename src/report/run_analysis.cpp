@@ -10,9 +10,6 @@
 #include "query/comparison.h"
 #include "query/csv.h"
 #include "query/run_outcome.h"
-#include "report/district_statistics.h"
-#include "report/hazard_results.h"
-#include "report/traffic_results.h"
 
 namespace throng {
 namespace {
@@ -42,8 +39,10 @@ Json add_peak(Json location, const DensitySummary& density, const HotSpot& spot)
   return location;
 }
 
-void analyze_density(DensitySummary summary, RunAnalysis& analysis) {
-  const DensitySummary& density = analysis.density.emplace(std::move(summary));
+void analyze_density(RunReader& reader, Tick min_interval_ticks, bool is_by_layer, RunAnalysis& analysis) {
+  const WalkableCoverage coverage(analysis.catalog, choose_density_grid(analysis.catalog));
+  const DensitySummary& density = analysis.density.emplace(
+      summarize_density(reader, coverage, analysis.evacuation.last_tick, min_interval_ticks, is_by_layer));
   analysis.hot_spots = find_hot_spots(collect_values(density, &CellHistory::get_peak_density), kHotSpotCount);
   Json hot_spots = Json::array();
   for (const HotSpot& spot : analysis.hot_spots)
@@ -55,8 +54,6 @@ void analyze_density(DensitySummary summary, RunAnalysis& analysis) {
   document["density_cell_size"] = convert_mm_to_metres(density.grid.cell_size_mm);
   document["density_interval"] = convert_to_seconds(density.grid.interval_ticks);
   document["hot_spots"] = hot_spots;
-  document.update(convert_traffic_totals(density.traffic));
-  document["bottlenecks"] = convert_bottlenecks(density.traffic, analysis.catalog);
 }
 
 void locate_stuck_agents(RunReader& reader, RunAnalysis& analysis) {
@@ -82,8 +79,8 @@ void locate_stuck_agents(RunReader& reader, RunAnalysis& analysis) {
 
 void compare_densities(RunComparison& comparison) {
   const auto& [a, b] = comparison.runs;
-  for (const char* key : {"hot_spots", "bottlenecks"})
-    comparison.document[key] = {{"a", a.document.value(key, Json())}, {"b", b.document.value(key, Json())}};
+  comparison.document["hot_spots"] = {{"a", a.document.value("hot_spots", Json())},
+                                      {"b", b.document.value("hot_spots", Json())}};
   Json& locations = comparison.document["worsened_locations"];
   if (have_different_cell_sizes(a, b)) {
     for (const char* key : {"peak_density", "congested_time", "congested_person_seconds"})
@@ -92,13 +89,9 @@ void compare_densities(RunComparison& comparison) {
   if (!have_comparable_densities(a, b)) return;
   comparison.worsened_locations = find_worsened_locations(subtract_crowding(*b.density, *a.density));
   locations = Json::array();
-  for (const HotSpot& spot : comparison.worsened_locations) {
-    Json& location = locations.emplace_back(
+  for (const HotSpot& spot : comparison.worsened_locations)
+    locations.push_back(
         add_peak(convert_worsened_location(b.catalog, b.density->grid, spot), *b.density, spot));
-    // A peak that both runs share says nothing of when B is worse.
-    if (comparison.document["first_different_tick"] > b.density->get_history(spot.cell).peak_tick)
-      location["peak_time"] = nullptr;
-  }
 }
 
 /// How many agents of `run_a` at `tick` differ from those of `run_b` or are absent there, and where they are.
@@ -117,35 +110,17 @@ Json locate_difference(RunReader& run_a, RunReader& run_b, Tick tick) {
 }  // namespace
 
 RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks,
-                        bool is_density_by_layer, std::optional<FollowedDensity> followed_density) {
+                        bool is_density_by_layer) {
   RunAnalysis analysis{reader.get_catalog(), reader.get_definition(), std::move(evacuation)};
   analysis.document = convert_report_to_json(analysis.evacuation, analysis.catalog, analysis.definition);
-  locate_caught_persons(analysis);
-  analysis.measurements = build_measurement_history(reader, analysis.evacuation.last_tick);
-  analysis.document["measurements"] =
-      convert_measurements(analysis.measurements.sum_periods(), analysis.catalog);
   if (!has_stored_state(reader, 0)) return analysis;
-  const Tick last_tick = analysis.evacuation.last_tick;
-  if (followed_density && followed_density->last_tick == last_tick && !is_density_by_layer &&
-      followed_density->summary.grid.interval_ticks >= min_density_interval_ticks) {
-    analyze_density(std::move(followed_density->summary), analysis);
-  } else {
-    followed_density.reset();
-    const WalkableCoverage coverage(analysis.catalog, choose_density_grid(analysis.catalog));
-    analyze_density(
-        summarize_density(reader, coverage, last_tick, min_density_interval_ticks, is_density_by_layer),
-        analysis);
-  }
+  analyze_density(reader, min_density_interval_ticks, is_density_by_layer, analysis);
   locate_stuck_agents(reader, analysis);
   return analysis;
 }
 
-bool RunComparison::is_of_persons() const {
-  return is_district(runs[0].catalog) || is_district(runs[1].catalog);
-}
-
-RunComparison compare_runs(const std::array<RunReader*, 2>& readers, std::array<EvacuationReport, 2> reports,
-                           std::array<std::optional<FollowedDensity>, 2> followed_densities) {
+RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
+                           std::array<EvacuationReport, 2> reports) {
   Tick last_tick = std::max(reports[0].last_tick, reports[1].last_tick);
   Tick density_interval_ticks = 0;
   std::array<std::string, 2> descriptions;
@@ -166,7 +141,7 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers, std::array<
     return analyze_run(
         *readers[side],
         is_longer ? build_evacuation_report(*readers[side], last_tick) : std::move(reports[side]),
-        density_interval_ticks, is_density_by_layer, std::move(followed_densities[side]));
+        density_interval_ticks, is_density_by_layer);
   };
   std::future<RunAnalysis> future_b = std::async(std::launch::async, analyze_side, 1);
   RunComparison comparison{descriptions, {analyze_side(0), future_b.get()}};
@@ -176,8 +151,7 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers, std::array<
       compare_reports(comparison.runs[0].document, comparison.runs[1].document, first_tick);
   const Json whole = compare_reports(whole_runs[0], whole_runs[1], first_tick);
   for (const char* key : {"finished", "state", "end_reason", "ticks", "evacuation_time", "evacuation_time_50",
-                          "evacuation_time_95", "clearance_time_50", "clearance_time_90", "clearance_time_95",
-                          "clearance_time_100"})
+                          "evacuation_time_95"})
     document[key] = whole[key];
   document["compared_ticks"] = last_tick;
   for (const auto& [side, key] : {std::pair(0, "a"), {1, "b"}}) {
@@ -227,24 +201,9 @@ std::string convert_to_csv(const Json& document, bool is_comparison) {
                           format_csv_value(document[key]["b"]));
     text += fmt::format("run,,compared_ticks,{0},{0},0\n", document["compared_ticks"].dump());
   }
-  if (!is_comparison && document.contains("hazards")) {
-    for (const auto& [id, hazard] : document["hazards"].items()) {
-      add_rows("hazards", id, hazard);
-      for (const auto& [group_id, group] : hazard["groups"].items())
-        add_rows("exposed_groups", fmt::format("{}/{}", id, group_id), group);
-    }
-    for (const auto& [index, location] : document["caught_locations"].items())
-      add_rows("caught_locations", index, location);
-  }
-  for (const char* section :
-       {"exits", "services", "doors", "groups", "measurements", "evacuation_zones", "modes"}) {
+  for (const char* section : {"exits", "doors", "groups"}) {
     for (const auto& [id, measures] : document[section].items()) add_rows(section, id, measures);
   }
-  if (is_comparison) return text;
-  for (const Json& road : document.value("bottlenecks", Json::array()))
-    add_rows("bottlenecks",
-             fmt::format("{} {}", road["road"].get<std::string>(), road["direction"].get<std::string>()),
-             road);
   return text;
 }
 

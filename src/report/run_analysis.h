@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "query/evacuation_report.h"
-#include "query/measurement_report.h"
 #include "report/hot_spots.h"
 
 namespace throng {
@@ -14,7 +13,6 @@ struct RunAnalysis {
   Catalog catalog;
   RunDefinition definition;
   EvacuationReport evacuation;
-  MeasurementHistory measurements;
   /// Absent for a run that stores only digests.
   std::optional<DensitySummary> density;
   /// The densest first.
@@ -26,11 +24,9 @@ struct RunAnalysis {
 };
 
 /// Of the ticks that `evacuation` covers. `min_density_interval_ticks` is zero, or the density interval of
-/// a run that this one is compared with. `followed_density` is used if it has just the samples that are
-/// needed.
+/// a run that this one is compared with.
 RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks = 0,
-                        bool is_density_by_layer = false,
-                        std::optional<FollowedDensity> followed_density = {});
+                        bool is_density_by_layer = false);
 
 /// Everything that `compare` shows. Each array has A, then B.
 struct RunComparison {
@@ -42,13 +38,9 @@ struct RunComparison {
   std::vector<HotSpot> worsened_locations;
   /// The output of `compare --json`.
   nlohmann::ordered_json document;
-
-  /// Whether either run is of a district, in which an agent can stand for several persons.
-  bool is_of_persons() const;
 };
 
-RunComparison compare_runs(const std::array<RunReader*, 2>& readers, std::array<EvacuationReport, 2> reports,
-                           std::array<std::optional<FollowedDensity>, 2> followed_densities = {});
+RunComparison compare_runs(const std::array<RunReader*, 2>& readers, std::array<EvacuationReport, 2> reports);
 
 bool have_different_cell_sizes(const RunAnalysis& a, const RunAnalysis& b);
 

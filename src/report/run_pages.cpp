@@ -3,19 +3,13 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 #include "base/units.h"
 #include "report/chart.h"
-#include "report/clearance_results.h"
 #include "report/density_map.h"
-#include "report/district_tables.h"
-#include "report/findings.h"
-#include "report/hazard_results.h"
 #include "report/html.h"
-#include "report/measurement_results.h"
 #include "report/run_tables.h"
-#include "report/service_results.h"
-#include "report/traffic_results.h"
 
 namespace throng {
 namespace {
@@ -53,10 +47,20 @@ constexpr std::array<ColorClass, 7> kCrowdingChangeClasses = {{{-500, "#2166ac",
                                                                {500, "#ef8a62", "> +100"},
                                                                {INFINITY, "#b2182b", "> +500"}}};
 
+constexpr size_t kMaxCurveCount = 8;
 constexpr size_t kMaxMapCount = 100;
-constexpr size_t kMaxItemRowCount = 50;
 constexpr size_t kDetailMapCount = 3;
 constexpr size_t kMarkedHotSpotCount = 5;
+
+/// The indices of the `max_count` largest positive weights, in descending order of weight.
+std::vector<size_t> select_largest(const std::vector<double>& weights, size_t max_count) {
+  std::vector<size_t> indices(weights.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::erase_if(indices, [&](size_t index) { return weights[index] <= 0; });
+  std::ranges::stable_sort(indices, std::greater(), [&](size_t index) { return weights[index]; });
+  indices.resize(std::min(indices.size(), max_count));
+  return indices;
+}
 
 std::string render_flow_charts(std::string_view noun, const std::vector<std::string>& ids,
                                const std::vector<EventSeries>& series, Tick last_tick) {
@@ -88,25 +92,8 @@ std::string render_egress_charts(const std::vector<std::pair<std::string, const 
 }
 
 MapOverlay make_overlay(const RunAnalysis& analysis, std::span<const HotSpot> hot_spots) {
-  MapOverlay overlay = make_map_overlay(analysis);
-  for (const HotSpot& spot : hot_spots.first(std::min(hot_spots.size(), kMarkedHotSpotCount)))
-    overlay.markers.push_back(get_cell_center(analysis.density->grid, spot.cell));
-  return overlay;
-}
-
-/// Unlike other tables, it never scrolls.
-std::string render_summary(const Table& table) {
-  return fmt::format(R"(<div class="summary">{}</div>)", render_table(table));
-}
-
-/// The first rows of a table of exits, doors or groups, which are ranked.
-std::string render_items(Table table) {
-  const size_t row_count = table.rows.size();
-  if (row_count <= kMaxItemRowCount) return render_table(table);
-  table.rows.resize(kMaxItemRowCount);
-  return render_table(table) +
-         render_note(fmt::format("These are the first {} of {} rows. The options --csv and --json give all.",
-                                 kMaxItemRowCount, format_value(row_count)));
+  return {analysis.catalog, list_effective_closures(analysis),
+          hot_spots.first(std::min(hot_spots.size(), kMarkedHotSpotCount)), analysis.stuck_positions};
 }
 
 /// The rows are numbered like the markers of the maps.
@@ -118,9 +105,9 @@ std::string render_locations(std::string_view heading, const Json& locations, It
   return fmt::format("<h3>{}</h3>{}", heading, render_table(table));
 }
 
-/// Calls `render_maps` for the layers in descending order of the sum of `values`' magnitudes, and for the
-/// surroundings of the largest magnitudes in the layers that are too large to show each cell. A layer with a
-/// closure or a stuck or caught agent of `b` counts as affected.
+/// Calls `render_maps` for the layers with the largest sum of `values`' magnitudes, and for the surroundings
+/// of the largest magnitudes in the layers that are too large to show each cell. A layer with a closure or a
+/// stuck agent of `b` counts as affected.
 template <typename Renderer>
 std::string render_layers(const RunAnalysis& a, const RunAnalysis& b, std::span<const MapValue> values,
                           const Renderer& render_maps) {
@@ -128,24 +115,23 @@ std::string render_layers(const RunAnalysis& a, const RunAnalysis& b, std::span<
   std::vector<double> weights(grid.layer_elevations_mm.size());
   for (const auto& [cell, value] : values) weights.at(cell.layer) += std::abs(value);
   for (const Point3& position : b.stuck_positions) ++weights[grid.find_layer(position.z)];
-  const MapOverlay overlay = make_map_overlay(b);
-  for (const Point3& position : overlay.caught_positions) ++weights[grid.find_layer(position.z)];
-  for (const ClosureInterval& closure : overlay.closures)
+  for (const ClosureInterval& closure : list_effective_closures(b))
     ++weights.at(find_layer_range(grid, b.catalog.shapes[closure.shape]).second);
-  const std::vector<size_t> layers = select_largest(weights, kMaxMapCount);
-  if (layers.empty()) return {};
+  std::vector<size_t> layers = select_largest(weights, kMaxMapCount);
+  std::ranges::sort(layers);
   std::string html = fmt::format(
       "<p class=\"note\">Persons per walkable square metre in cells of {} m, sampled every {} s. Stairs "
-      "count toward the nearest level. The most affected elevations come first, up to {} of them. Numbers "
-      "refer to the tables of congestion.</p>",
+      "count toward the nearest level. At most the {} most affected elevations are shown. Numbers refer to "
+      "the "
+      "tables of congestion.</p>",
       grid.cell_size_mm / kMillimetresPerMetre, grid.interval_ticks / kTicksPerSecond, kMaxMapCount);
   for (const size_t layer : layers) {
     const LayerMap map(a.catalog, b.catalog, grid, layer);
     html += fmt::format(R"(<div class="maps"><h3>{}</h3>{}</div>)", escape_html(map.describe_layer()),
                         render_figures(render_maps(map)));
     for (const LayerMap& detail : map.make_detail_maps(values, kDetailMapCount)) {
-      html += fmt::format(R"(<div class="maps"><h4>Detail {}</h4>{}</div>)",
-                          escape_html(detail.describe_center()), render_figures(render_maps(detail)));
+      html += fmt::format(R"(<div class="maps"><h4>Around {}</h4>{}</div>)", detail.describe_center(),
+                          render_figures(render_maps(detail)));
     }
   }
   return html;
@@ -164,14 +150,12 @@ std::string render_density(const RunAnalysis& analysis) {
 }
 
 /// For each cell, the sum of the magnitudes of both changes, each in units of its map's neutral class. A
-/// queue that only lasts longer changes no peak. A cell in the neutral class of both maps has no change.
+/// queue that only lasts longer changes no peak.
 std::vector<MapValue> combine_changes(std::vector<MapValue> peak_changes,
                                       std::vector<MapValue> crowding_changes) {
   const auto normalize_values = [](std::span<MapValue> changes, std::span<const ColorClass> classes) {
-    for (MapValue& change : changes) {
+    for (MapValue& change : changes)
       change.value = std::abs(change.value) / classes[classes.size() / 2].upper_bound;
-      if (change.value <= 1) change.value = 0;
-    }
   };
   normalize_values(peak_changes, kDifferenceClasses);
   normalize_values(crowding_changes, kCrowdingChangeClasses);
@@ -207,25 +191,19 @@ std::string render_density_change(const RunComparison& comparison) {
 std::string render_report_page(const RunAnalysis& analysis) {
   const Json& document = analysis.document;
   const EvacuationReport& evacuation = analysis.evacuation;
-  std::string body = render_answer(describe_answer(analysis)) +
-                     render_paragraph(describe_run(analysis.catalog, analysis.definition, evacuation),
+  std::string body = render_paragraph(describe_run(analysis.catalog, analysis.definition, evacuation),
                                       evacuation.count_not_evacuated() > 0);
-  for (const std::string& sentence : list_findings(analysis)) body += render_paragraph(sentence);
-  body += render_section("Clearance", render_clearance_results(analysis));
-  body += render_summary(tabulate_run(document));
-  body += render_section("Hazards", render_hazard_results(analysis));
+  body += render_paragraph(describe_worst_congestion("The worst congestion", analysis));
+  body += render_table(tabulate_run(document));
   body += render_section("Closures", render_table(tabulate_closures(analysis)));
   body += render_section("Egress", render_egress_charts({{"all exits", &evacuation}}));
   body += render_section("Exits", render_flow_charts("exits", analysis.catalog.exit_ids, evacuation.exits,
                                                      evacuation.last_tick) +
-                                      render_items(tabulate_items(document["exits"], ItemKind::kExit)));
+                                      render_table(tabulate_items(document["exits"], ItemKind::kExit)));
   body += render_section("Doors", render_flow_charts("doors", analysis.catalog.door_ids, evacuation.doors,
                                                      evacuation.last_tick) +
-                                      render_items(tabulate_items(document["doors"], ItemKind::kDoor)));
-  body += render_section("Services", render_services(analysis));
-  body += render_section("Groups", render_items(tabulate_items(document["groups"], ItemKind::kGroup)));
-  body += render_section("Measurements", render_measurements(analysis));
-  body += render_section("Roads", render_traffic(analysis));
+                                      render_table(tabulate_items(document["doors"], ItemKind::kDoor)));
+  body += render_section("Groups", render_table(tabulate_items(document["groups"], ItemKind::kGroup)));
   if (analysis.density) {
     body += render_section("Congestion",
                            render_locations("Densest locations", document["hot_spots"], ItemKind::kHotSpot));
@@ -241,19 +219,13 @@ std::string render_comparison_page(const RunComparison& comparison) {
   const Json& document = comparison.document;
   const auto& [a, b] = comparison.runs;
   std::string body =
-      render_answer(describe_answer(comparison)) +
       render_paragraph("A: " + comparison.descriptions[0], document["end_reason"]["a"] != "evacuated") +
       render_paragraph("B: " + comparison.descriptions[1], document["end_reason"]["b"] != "evacuated");
   for (const std::string& sentence : list_findings(comparison)) body += render_paragraph(sentence);
-  if (comparison.is_of_persons()) body += render_table(tabulate_person_changes(document));
-  body += render_summary(tabulate_run_changes(document));
+  body += render_table(tabulate_run_changes(document));
   body +=
       "<p class=\"note\">One pair of runs cannot separate a change from chance; <code>throng study</code> "
       "repeats the pair over many seeds.</p>";
-  const auto render_changes = [&](const char* key, ItemKind kind) {
-    return render_items(tabulate_item_changes(document[key], kind));
-  };
-  body += render_section("Exits, A → B", render_changes("exits", ItemKind::kExit));
   body += render_section("Closures of A", render_table(tabulate_closures(a)));
   body += render_section("Closures of B", render_table(tabulate_closures(b)));
   body += render_section("Egress", render_egress_charts({{"A", &a.evacuation}, {"B", &b.evacuation}}));
@@ -263,13 +235,11 @@ std::string render_comparison_page(const RunComparison& comparison) {
                        ItemKind::kWorsenedLocation) +
           render_locations("Densest locations of A", document["hot_spots"]["a"], ItemKind::kHotSpot) +
           render_locations("Densest locations of B", document["hot_spots"]["b"], ItemKind::kHotSpot));
-  body += render_section("Doors, A → B", render_changes("doors", ItemKind::kDoor));
-  body += render_section("Groups, A → B", render_changes("groups", ItemKind::kGroup));
-  body += render_section("Roads", render_traffic_change(a, b));
-  body += render_section("Services, A → B", render_table(tabulate_services(document["services"], false)));
-  const auto [areas, lines] = tabulate_measurements(document["measurements"]);
-  body += render_section("Measurements, A → B", render_table(areas) + render_table(lines));
   body += render_section("Density", render_density_change(comparison));
+  for (const auto& [heading, key, kind] : {std::tuple("Exits, A → B", "exits", ItemKind::kExit),
+                                           {"Doors, A → B", "doors", ItemKind::kDoor},
+                                           {"Groups, A → B", "groups", ItemKind::kGroup}})
+    body += render_section(heading, render_table(tabulate_item_changes(document[key], kind)));
   body += render_section("First difference", render_paragraph(describe_first_difference(document)));
   if (const Json& location = document["first_difference"]; location.contains("agents"))
     body += render_table(tabulate_items(location["agents"], ItemKind::kAgent));

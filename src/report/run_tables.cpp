@@ -5,14 +5,8 @@
 #include <map>
 
 #include "base/units.h"
-#include "report/clearance_results.h"
-#include "report/district_tables.h"
-#include "report/findings.h"
-#include "report/hazard_results.h"
-#include "report/measurement_results.h"
+#include "query/run_outcome.h"
 #include "report/measures.h"
-#include "report/service_results.h"
-#include "report/traffic_results.h"
 
 namespace throng {
 namespace {
@@ -31,30 +25,10 @@ const Measures kRunMeasures = {kEvacuationTime,
                                kNotEvacuatedCount,
                                {"unborn_count", "Agents yet to appear"},
                                kRemainingCount,
-                               {"trapped_count", "Agents trapped"}};
-const Measures kDensityMeasures = {{"peak_density", "Peak density (1/m²)"},
-                                   {"congested_time", "Time above 4/m² anywhere (s)"},
-                                   {"congested_person_seconds", "Time above 4/m², all persons (s)"}};
-const Measures kTrafficMeasures = {{"vehicle_delay_hours", "Delay of all vehicles (h)"},
-                                   {"vehicle_hours", "Their time on the roads (h)"},
-                                   {"vehicle_speed", "Their mean speed (m/s)"},
-                                   {"peak_queue", "Most vehicles below 2 m/s"},
-                                   {"peak_waiting", "Most vehicles waiting to enter"}};
-
-/// The measures of a report or a comparison. The density of pedestrians says nothing of a run that has only
-/// vehicles.
-Measures list_run_measures(const Json& document) {
-  const auto is_positive = [&](const char* key) {
-    // A scalar is a range of itself, and null is an empty range.
-    return std::ranges::any_of(document.value(key, Json()), [](const Json& value) { return value > 0; });
-  };
-  const bool has_traffic = is_positive("vehicle_hours");
-  Measures measures = kRunMeasures;
-  if (!has_traffic || is_positive("peak_density"))
-    measures.insert(measures.end(), kDensityMeasures.begin(), kDensityMeasures.end());
-  if (has_traffic) measures.insert(measures.end(), kTrafficMeasures.begin(), kTrafficMeasures.end());
-  return measures;
-}
+                               {"trapped_count", "Agents trapped"},
+                               {"peak_density", "Peak density (1/m²)"},
+                               {"congested_time", "Time above 4/m² anywhere (s)"},
+                               {"congested_person_seconds", "Time above 4/m², all persons (s)"}};
 
 struct Columns {
   /// Null for items that are an array. The others are sorted by their first measure.
@@ -75,7 +49,7 @@ Columns get_columns(ItemKind kind) {
       return {nullptr, {{"id", "Agent"}, {"group", "Group"}, {"x", "x"}, {"y", "y"}, {"z", "z"}}};
     case ItemKind::kHotSpot:
     case ItemKind::kWorsenedLocation: {
-      Measures measures = {{"location", "Location"},
+      Measures measures = {{"near", "Near"},
                            {"x", "x"},
                            {"y", "y"},
                            {"z", "z"},
@@ -107,11 +81,6 @@ Table tabulate_measures(const Json& items, ItemKind kind,
   auto [id_heading, measures] = get_columns(kind);
   if (std::ranges::any_of(items, [](const Json& item) { return item.contains("capacity"); }))
     measures.insert(measures.end(), {{"capacity", "Capacity"}, {"full_time", "Full at (s)"}});
-  if (std::ranges::any_of(items, [](const Json& item) { return item.contains("parking"); })) {
-    measures.insert(measures.end(), {{"parking", "Parking"},
-                                     {"parked_count", "Parked cars"},
-                                     {"parking_full_time", "Parking full at (s)"}});
-  }
   Table table;
   if (id_heading != nullptr) table.headings.emplace_back(id_heading);
   for (const Measure& measure : measures) table.headings.emplace_back(measure.label);
@@ -126,6 +95,13 @@ Table tabulate_measures(const Json& items, ItemKind kind,
   return table;
 }
 
+std::string format_change(const Json& change) {
+  if (change["a"] == change["b"]) return format_value(change["a"]);
+  return fmt::format(
+      "{} → {}{}", format_value(change["a"]), format_value(change["b"]),
+      change["difference"].is_null() ? "" : " (" + format_value(change["difference"], true) + ")");
+}
+
 /// A terminal has room for the ID and the first measures only.
 std::string format_item_tables(const Json& document, Table (*tabulate)(const Json&, ItemKind),
                                size_t column_count) {
@@ -137,19 +113,91 @@ std::string format_item_tables(const Json& document, Table (*tabulate)(const Jso
     for (std::vector<std::string>& row : table.rows) row.resize(column_count);
     text += format_text_table(std::move(table), kMaxTextRowCount);
   }
-  text += format_text_table(tabulate_services(document["services"], true), kMaxTextRowCount);
-  for (const Table& table : tabulate_measurements(document["measurements"]))
-    text += format_text_table(table, kMaxTextRowCount);
   return text;
+}
+
+/// Agents who do not get out outweigh any time.
+std::string describe_outcome_change(const Json& comparison, bool is_partial) {
+  if (const int64_t change = comparison["not_evacuated_count"]["difference"]; change != 0) {
+    const char* side = change > 0 ? "B" : "A";
+    const std::string count = format_value(std::abs(change));
+    if (is_partial) return fmt::format("By then, {} has {} more agents who are not evacuated.", side, count);
+    return fmt::format("{} is worse, whatever its times and densities: {} more agents are not evacuated.",
+                       side, count);
+  }
+  std::vector<std::string> changes;
+  for (const auto& [measure, share] :
+       {std::pair(kEvacuationTime50, "50%"), {kEvacuationTime95, "95%"}, {kEvacuationTime, "100%"}}) {
+    const Json& change = comparison[measure.key]["difference"];
+    if (change.is_number() && change != 0)
+      changes.push_back(
+          fmt::format("{} evacuated {} s {}", share, get_magnitude(change), change > 0 ? "later" : "sooner"));
+  }
+  return changes.empty() ? "" : fmt::format("B has {} than A.", fmt::join(changes, ", "));
 }
 
 }  // namespace
 
-std::string format_change(const Json& change) {
-  if (change["a"] == change["b"]) return format_value(change["a"]);
-  return fmt::format(
-      "{} → {}{}", format_value(change["a"]), format_value(change["b"]),
-      change["difference"].is_null() ? "" : " (" + format_value(change["difference"], true) + ")");
+std::string describe_worst_congestion(std::string_view subject, const RunAnalysis& analysis) {
+  if (analysis.hot_spots.empty()) return {};
+  const Json& spot = analysis.document["hot_spots"][0];
+  return fmt::format("{} is {} persons/m² at {} s, at {}.", subject, spot["peak_density"].dump(),
+                     spot["peak_time"].dump(), describe_location(spot));
+}
+
+std::vector<std::string> list_findings(const RunComparison& comparison) {
+  const Json& document = comparison.document;
+  const Tick last_tick = document["compared_ticks"];
+  std::vector<std::string> cut_off_sides;
+  for (const auto& [side, key] : {std::pair(0, "a"), {1, "b"}}) {
+    const RunAnalysis& run = comparison.runs[side];
+    if (document["ticks"][key] == last_tick && is_cut_off(run.evacuation, run.definition))
+      cut_off_sides.emplace_back(side == 0 ? "A" : "B");
+  }
+  std::vector<std::string> sentences;
+  const RunDefinition& a = comparison.runs[0].definition;
+  const RunDefinition& b = comparison.runs[1].definition;
+  if (a.is_inferred() || b.is_inferred()) {
+    sentences.emplace_back(
+        "A run's seed, closures and model version are unknown, so a difference need not come from a "
+        "closure.");
+  } else if (a.model_version != b.model_version) {
+    sentences.emplace_back(
+        "A and B were computed with different model versions, which changes results without any closure; "
+        "compute both with one build.");
+  } else if (a.world_hash != b.world_hash) {
+    sentences.emplace_back("A and B have different scenarios, so a difference need not come from a closure.");
+  } else if (a.seed != b.seed) {
+    sentences.emplace_back("A and B have different seeds, so a difference need not come from a closure.");
+  }
+  if (!cut_off_sides.empty()) {
+    sentences.push_back(
+        fmt::format("{0} {1} cut off at {2} s, so the counts, flows and densities of both runs cover only "
+                    "the first {2} s.",
+                    fmt::join(cut_off_sides, " and "), cut_off_sides.size() == 1 ? "was" : "were",
+                    convert_ticks_to_seconds(last_tick)));
+  }
+  if (const int64_t change = document["trapped_count"]["difference"]; change != 0 && !cut_off_sides.empty()) {
+    sentences.push_back(fmt::format("By then, {} has {} more agents who are trapped.", change > 0 ? "B" : "A",
+                                    format_value(std::abs(change))));
+  }
+  sentences.push_back(describe_outcome_change(document, !cut_off_sides.empty()));
+  if (have_different_cell_sizes(comparison.runs[0], comparison.runs[1])) {
+    sentences.push_back(
+        fmt::format("The densities are not comparable: A has cells of {} m and B of {} m, and larger cells "
+                    "give lower peaks.",
+                    comparison.runs[0].document["density_cell_size"].get<double>(),
+                    comparison.runs[1].document["density_cell_size"].get<double>()));
+  }
+  sentences.push_back(describe_worst_congestion("The worst congestion of A", comparison.runs[0]));
+  sentences.push_back(describe_worst_congestion("The worst congestion of B", comparison.runs[1]));
+  if (!comparison.worsened_locations.empty()) {
+    const Json& location = document["worsened_locations"][0];
+    sentences.push_back(fmt::format("B adds the most crowding at {}, where it peaks at {} s.",
+                                    describe_location(location), location["peak_time"].dump()));
+  }
+  std::erase(sentences, "");
+  return sentences;
 }
 
 std::vector<ClosureInterval> list_effective_closures(const RunAnalysis& analysis) {
@@ -159,13 +207,6 @@ std::vector<ClosureInterval> list_effective_closures(const RunAnalysis& analysis
     return closure.first_tick > analysis.evacuation.last_tick;
   });
   return closures;
-}
-
-MapOverlay make_map_overlay(const RunAnalysis& analysis) {
-  MapOverlay overlay = {analysis.catalog, list_effective_closures(analysis), {}, analysis.stuck_positions};
-  for (const Catch& caught : analysis.evacuation.hazards.catches)
-    overlay.caught_positions.push_back(get_site_center(analysis.catalog, caught.site));
-  return overlay;
 }
 
 Table tabulate_closures(const RunAnalysis& analysis) {
@@ -190,18 +231,14 @@ std::string describe_first_difference(const Json& comparison) {
 
 Table tabulate_run(const Json& document) {
   Table table{{"Measure", "Value"}};
-  for (const auto& [key, label] : list_run_measures(document))
+  for (const auto& [key, label] : kRunMeasures)
     table.rows.push_back({label, format_value(document.value(key, Json()))});
   return table;
 }
 
 Table tabulate_run_changes(const Json& comparison) {
   Table table{{"Measure", "A", "B", "B - A"}};
-  Measures measures = list_run_measures(comparison);
-  if (comparison["exposure"]["a"].is_number() || comparison["exposure"]["b"].is_number())
-    measures.insert(measures.end(),
-                    {{"caught_count", "Persons caught"}, {"exposure", "Exposure (person-s)"}});
-  for (const auto& [key, label] : measures) {
+  for (const auto& [key, label] : kRunMeasures) {
     const Json& change = comparison[key];
     table.rows.push_back({label, format_value(change["a"]), format_value(change["b"]),
                           format_value(change["difference"], true)});
@@ -220,28 +257,20 @@ Table tabulate_item_changes(const Json& items, ItemKind kind) {
 }
 
 std::string format_report_text(const RunAnalysis& analysis) {
-  return fmt::format(
-      "{}\n{}\n{}{}{}{}", describe_run(analysis.catalog, analysis.definition, analysis.evacuation),
-      fmt::join(list_findings(analysis), "\n"),
-      format_clearance_text(analysis, kMaxTextRowCount) + format_text_table(tabulate_run(analysis.document)) +
-          format_hazard_text(analysis, kMaxTextRowCount),
-      format_text_table(tabulate_closures(analysis), kMaxTextRowCount),
-      format_text_table(tabulate_bottlenecks(analysis.document), kMaxTextRowCount),
-      format_item_tables(analysis.document, tabulate_items, 5));
+  return fmt::format("{}\n{}\n{}{}{}",
+                     describe_run(analysis.catalog, analysis.definition, analysis.evacuation),
+                     describe_worst_congestion("The worst congestion", analysis),
+                     format_text_table(tabulate_run(analysis.document)),
+                     format_text_table(tabulate_closures(analysis), kMaxTextRowCount),
+                     format_item_tables(analysis.document, tabulate_items, 5));
 }
 
 std::string format_comparison_text(const RunComparison& comparison) {
   const Json& document = comparison.document;
-  std::vector<std::string> sentences = list_findings(comparison);
-  if (std::string answer = describe_answer(comparison); !answer.empty())
-    sentences.insert(sentences.begin(), std::move(answer));
-  return fmt::format(
-      "A: {}\nB: {}\n{}\n{}\n{}{}", comparison.descriptions[0], comparison.descriptions[1],
-      fmt::join(sentences, "\n"), describe_first_difference(document),
-      (comparison.is_of_persons() ? format_text_table(tabulate_person_changes(document), kMaxTextRowCount)
-                                  : "") +
-          format_text_table(tabulate_run_changes(document)),
-      format_item_tables(document, tabulate_item_changes, 2));
+  return fmt::format("A: {}\nB: {}\n{}\n{}\n{}{}", comparison.descriptions[0], comparison.descriptions[1],
+                     fmt::join(list_findings(comparison), "\n"), describe_first_difference(document),
+                     format_text_table(tabulate_run_changes(document)),
+                     format_item_tables(document, tabulate_item_changes, 2));
 }
 
 }  // namespace throng

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "query/closure_intervals.h"
-#include "report/density_map.h"
 #include "report/run_analysis.h"
 #include "report/table.h"
 
@@ -12,17 +11,17 @@ namespace throng {
 /// The items of a RunAnalysis::document or of a comparison that have a table.
 enum class ItemKind : uint8_t { kExit, kDoor, kGroup, kAgent, kHotSpot, kWorsenedLocation };
 
+/// Where and when the density is highest, after `subject`; empty if that is unknown.
+std::string describe_worst_congestion(std::string_view subject, const RunAnalysis& analysis);
+
+/// Sentences that say which run is worse, over which time they are compared, and where they are congested.
+std::vector<std::string> list_findings(const RunComparison& comparison);
+
 /// A row for each time in which something is closed, before the run's last tick.
 Table tabulate_closures(const RunAnalysis& analysis);
 
 /// The closures that start by the run's last tick.
 std::vector<ClosureInterval> list_effective_closures(const RunAnalysis& analysis);
-
-/// Without markers.
-MapOverlay make_map_overlay(const RunAnalysis& analysis);
-
-/// A value of a comparison: that of A, and that of B if it differs.
-std::string format_change(const nlohmann::ordered_json& change);
 
 /// When and where the runs of the result of compare_runs first differ.
 std::string describe_first_difference(const nlohmann::ordered_json& comparison);

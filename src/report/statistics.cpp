@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/math/distributions/students_t.hpp>
 #include <cmath>
-#include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "base/error.h"
@@ -25,29 +24,6 @@ SampleStatistics compute_statistics(std::vector<double> sample, double resolutio
   return {mean, percentile, deviation,
           boost::math::quantile(distribution, 0.975) * deviation / std::sqrt(size),
           2 * boost::math::cdf(boost::math::complement(distribution, t_value))};
-}
-
-nlohmann::ordered_json round_statistic(double value) {
-  return std::isnan(value) ? nlohmann::ordered_json()
-                           : nlohmann::ordered_json(std::round(value * 100) / 100 + 0.0);
-}
-
-nlohmann::ordered_json summarize_sample(std::vector<double> sample, double resolution, bool is_tested) {
-  using Json = nlohmann::ordered_json;
-  if (std::ranges::any_of(sample, [](double value) { return std::isnan(value); })) return nullptr;
-  const bool has_changed = std::ranges::any_of(sample, [](double value) { return value != 0; });
-  const auto [mean, percentile, deviation, half_width, p_value] =
-      compute_statistics(std::move(sample), resolution);
-  Json result = {{"mean", round_statistic(mean)},
-                 {"standard_deviation", round_statistic(deviation)},
-                 {"percentile_95", round_statistic(percentile)},
-                 {"confidence_interval", std::isnan(half_width) ? Json()
-                                                                : Json{round_statistic(mean - half_width),
-                                                                       round_statistic(mean + half_width)}}};
-  if (!is_tested) return result;
-  result["p_value"] = has_changed && !std::isnan(p_value) ? Json(p_value) : Json();
-  result["is_beyond_chance"] = false;
-  return result;
 }
 
 std::vector<double> adjust_p_values(std::span<const double> p_values) {

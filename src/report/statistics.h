@@ -1,6 +1,5 @@
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <vector>
 
@@ -22,13 +21,6 @@ struct SampleStatistics {
 /// `sample` is not empty, and its values are differences of numbers that were rounded to `resolution`. The
 /// test assumes at least the error of that rounding, so that a few equal values do not count as certain.
 SampleStatistics compute_statistics(std::vector<double> sample, double resolution);
-
-/// To two decimals; null for NaN.
-nlohmann::ordered_json round_statistic(double value);
-
-/// The statistics of a measure in study.json; null if a value is NaN, because omitting the slowest runs would
-/// bias them. With `is_tested`, it has an uncorrected `p_value`, and `is_beyond_chance` is false.
-nlohmann::ordered_json summarize_sample(std::vector<double> sample, double resolution, bool is_tested);
 
 /// Holm's adjustment: the chance that any true null hypothesis has a result below x is at most x.
 std::vector<double> adjust_p_values(std::span<const double> p_values);

@@ -5,7 +5,6 @@
 
 #include "query/csv.h"
 #include "report/chart.h"
-#include "report/district_tables.h"
 #include "report/hot_spots.h"
 #include "report/html.h"
 #include "report/measures.h"
@@ -20,10 +19,6 @@ using Json = nlohmann::ordered_json;
 constexpr size_t kMaxShownCaseCount = 8;
 constexpr size_t kMaxTextRankCount = 20;
 constexpr size_t kMaxGroupRowCount = 20;
-constexpr std::string_view kIntervalNote =
-    "Each interval holds for its measure alone. The verdicts have Holm's correction for all tests of the "
-    "study, so "
-    "a change can be within chance although its interval excludes zero.";
 constexpr std::array<Measure, 5> kChangeColumns = {{{kNotEvacuatedCount.key, "Not evacuated"},
                                                     {kMeanEvacuationTime.key, "Mean (s)"},
                                                     {kEvacuationTime50.key, "50% (s)"},
@@ -85,7 +80,7 @@ std::vector<std::string>& add_change_row(Table& table, const std::string& label,
 /// A terminal has no room for `has_causes`.
 Table tabulate_ranking(std::span<const Json* const> variants, bool has_causes) {
   Table table = make_change_table("Variant");
-  table.headings.emplace_back("End reason");
+  table.headings.emplace_back("Runs");
   if (has_causes) table.headings.insert(table.headings.end(), {"Groups that suffer", "Most added crowding"});
   for (const Json* entry : variants) {
     const Json& variant = *entry;
@@ -100,41 +95,11 @@ Table tabulate_ranking(std::span<const Json* const> variants, bool has_causes) {
   return table;
 }
 
-std::string explain_marks(const Json& study) {
-  return study["seed_count"] == 1 ? "" : " * marks a significant change, at 5% for the whole study.";
-}
-
 std::string explain_ranking(const Json& study) {
-  return (has_person_results(study["baseline"])
-              ? "Mean changes of the agents, of whom a car is one, ranked by the added persons who are not "
-                "evacuated, and then by the "
-                "90% clearance time."
-              : "Mean changes from the baseline, ranked by the added agents who are trapped or not "
-                "evacuated, "
-                "and then by the mean time to leave.") +
-         explain_marks(study);
-}
-
-std::string explain_district(const Json& study) {
-  return "Means over the seeds, with the change from the baseline in brackets. A dash is a time that some "
-         "run does "
-         "not reach." +
-         explain_marks(study);
-}
-
-std::string format_district_text(const Json& study, std::span<const Json* const> cases) {
-  constexpr size_t kMaxSubjectRowCount = 40;
-  std::string text;
-  for (const TitledTable& entry : tabulate_district(cases))
-    text += format_text_table(entry.table, kMaxSubjectRowCount);
-  return text.empty() ? "" : fmt::format("\n{}\n{}", explain_district(study), text);
-}
-
-std::string render_district(const Json& study, std::span<const Json* const> cases) {
-  std::string html;
-  for (const auto& [title, table] : tabulate_district(cases))
-    html += fmt::format("<h3>{}</h3>{}", title, render_table(table));
-  return html.empty() ? "" : fmt::format(R"(<p class="note">{}</p>{})", explain_district(study), html);
+  return std::string(
+             "Mean changes from the baseline, ranked by the added agents who are trapped or not evacuated, "
+             "and then by the mean time to leave.") +
+         (study["seed_count"] == 1 ? "" : " * marks a significant change, at 5% for the whole study.");
 }
 
 std::string render_variant(const Json& study, const Json& variant) {
@@ -142,7 +107,7 @@ std::string render_variant(const Json& study, const Json& variant) {
   for (const std::string& id : rank_groups(variant)) {
     if (groups.rows.size() < kMaxGroupRowCount) add_change_row(groups, id, variant["groups"][id]);
   }
-  Table locations{{"More crowded", "Added person-seconds above 2.15/m²"}};
+  Table locations{{"More crowded at", "Added person-seconds above 2.15/m²"}};
   for (const Json& location : variant["worsened_locations"])
     locations.rows.push_back(
         {describe_location(location), format_value(location["added_person_seconds"], true)});
@@ -152,17 +117,6 @@ std::string render_variant(const Json& study, const Json& variant) {
   return fmt::format("<h3>{}. {}</h3>", variant["rank"].dump(), escape_html(describe_case(variant))) +
          render_paragraph(describe_verdict(study, variant), variant["incomplete_count"] > 0) +
          render_table(groups) + render_table(locations) + render_table(passages);
-}
-
-/// The verdicts of the variants at both ends of the ranking.
-std::string render_study_answer(const Json& study, std::span<const Json* const> variants) {
-  if (variants.empty()) return {};
-  if (variants.size() == 1) return render_answer(describe_verdict(study, *variants.front()));
-  return render_answer(fmt::format(
-             "Of {} variants, {} ranks worst, and {} best, by their means over the seeds.", variants.size(),
-             describe_case(*variants.front()), describe_case(*variants.back()))) +
-         render_paragraph(describe_verdict(study, *variants.front())) +
-         render_paragraph(describe_verdict(study, *variants.back()));
 }
 
 std::string render_distribution(std::span<const Json* const> cases, const Measure& measure,
@@ -189,16 +143,11 @@ std::string render_distribution(std::span<const Json* const> cases, const Measur
 std::string format_study_text(const Json& study) {
   const std::vector<const Json*> cases = rank_cases(study);
   std::string text = fmt::format("{}, {}\n", study["name"].get<std::string>(), describe_seeds(study));
-  if (has_person_results(study["baseline"])) {
-    text += format_district_text(study, select_shown_cases(cases)) + "\n";
-  } else {
-    for (const Measure& measure : kStudyMeasures)
-      text += format_text_table(tabulate_cases(select_shown_cases(cases), measure));
-    text += format_district_text(study, select_shown_cases(cases));
-    Table ranking = tabulate_ranking(std::span(cases).subspan(1), false);
-    ranking.rows.resize(std::min(ranking.rows.size(), kMaxTextRankCount));
-    text += fmt::format("\n{}{}\n", explain_ranking(study), format_text_table(ranking));
-  }
+  for (const Measure& measure : kStudyMeasures)
+    text += format_text_table(tabulate_cases(select_shown_cases(cases), measure));
+  Table ranking = tabulate_ranking(std::span(cases).subspan(1), false);
+  ranking.rows.resize(std::min(ranking.rows.size(), kMaxTextRankCount));
+  text += fmt::format("\n{}{}\n", explain_ranking(study), format_text_table(ranking));
   for (const Json* result : select_shown_cases(cases)) text += describe_verdict(study, *result) + "\n";
   return cases.size() > kMaxShownCaseCount
              ? text + fmt::format("study.html has all {} variants.\n", cases.size() - 1)
@@ -224,11 +173,8 @@ std::string render_study_page(const Json& study) {
   const std::span variants = std::span(cases).subspan(1);
   const Json& baseline = study["baseline"];
   std::string body =
-      render_study_answer(study, variants) +
       render_paragraph(fmt::format("With {}. {}", describe_seeds(study), describe_verdict(study, baseline)),
                        baseline["incomplete_count"] > 0);
-  const bool is_of_persons = has_person_results(baseline);
-  if (is_of_persons) body += render_section("Persons and roads", render_district(study, cases));
   body += render_section(
       "Ranking", fmt::format(R"(<p class="note">{}</p><div class="ranking">{}</div>)", explain_ranking(study),
                              render_table(tabulate_ranking(variants, true))));
@@ -237,11 +183,9 @@ std::string render_study_page(const Json& study) {
                                                             "Runs in which 95% have left by each time (%)") +
                                         render_distribution(select_shown_cases(cases), kEvacuationTime,
                                                             "Runs in which all have left by each time (%)")));
-  if (!is_of_persons)
-    body += render_section("Services, roads and measurements", render_district(study, cases));
   std::string details;
   for (const Json* variant : variants) details += render_variant(study, *variant);
-  std::string tables = render_note(kIntervalNote);
+  std::string tables;
   for (const Measure& measure : kStudyMeasures) tables += render_table(tabulate_cases(cases, measure));
   return render_page("Study: " + study["name"].get<std::string>(),
                      body + render_section("Variants", details) + render_section("Statistics", tables));

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "report/district_statistics.h"
 #include "report/paired_study.h"
 #include "report/table.h"
 
@@ -21,59 +20,23 @@ struct TestedMeasure {
   const char* unit;
 };
 
-constexpr std::array<TestedMeasure, 6> kTestedMeasures = {
+constexpr std::array<TestedMeasure, 5> kTestedMeasures = {
     {{kNotEvacuatedCount.key, "agents not evacuated", ""},
      {kEvacuationTime50.key, "50% time", " s"},
      {kEvacuationTime95.key, "95% time", " s"},
      {kEvacuationTime.key, "100% time", " s"},
-     {kMeanEvacuationTime.key, "mean time", " s"},
-     {kVehicleDelay.key, "road delay", " h"}}};
-/// These replace them in a district.
-constexpr std::array<TestedMeasure, 8> kTestedPersonMeasures = {
-    {{kNotExitedCount.key, "persons not evacuated", ""},
-     {kCaughtCount.key, "persons caught", ""},
-     {kClearanceTimes[0].key, "50% clear", " s"},
-     {kClearanceTimes[1].key, "90% clear", " s"},
-     {kClearanceTimes[2].key, "95% clear", " s"},
-     {kClearanceTimes[3].key, "100% clear", " s"},
-     {kExposure.key, "exposure in person-seconds", ""},
-     {kVehicleDelay.key, "road delay", " h"}}};
-
-std::span<const TestedMeasure> get_tested_measures(const Json& difference) {
-  if (difference.contains(kNotExitedCount.key)) return kTestedPersonMeasures;
-  return kTestedMeasures;
-}
+     {kMeanEvacuationTime.key, "mean time", " s"}}};
 
 /// The mean changes of those measures of `difference` whose verdict is `is_beyond_chance`.
 std::string describe_changes(const Json& difference, bool is_beyond_chance) {
   std::vector<std::string> changes;
-  const bool is_of_persons = difference.contains(kNotExitedCount.key);
-  for (const auto& [key, name, unit] : get_tested_measures(difference)) {
-    const Json change = difference.value(key, Json());
+  for (const auto& [key, name, unit] : kTestedMeasures) {
+    const Json& change = difference[key];
     if (change.is_null() || change["is_beyond_chance"] != is_beyond_chance) continue;
     if (change["mean"] != 0 || *unit != '\0')
-      changes.push_back(fmt::format(
-          "{} {}{}", name,
-          is_of_persons ? format_mean(change["mean"], true) : format_value(change["mean"], true), unit));
+      changes.push_back(fmt::format("{} {}{}", name, format_value(change["mean"], true), unit));
   }
   return fmt::to_string(fmt::join(changes, ", "));
-}
-
-/// Empty unless a change is within chance although its interval excludes zero.
-std::string explain_correction(const Json& difference) {
-  std::vector<std::string> names;
-  for (const auto& [key, name, unit] : get_tested_measures(difference)) {
-    const Json change = difference.value(key, Json());
-    if (change.is_null() || change["is_beyond_chance"] == true) continue;
-    const Json& interval = change["confidence_interval"];
-    if (!interval.is_null() && (interval[0] > 0 || interval[1] < 0)) names.emplace_back(name);
-  }
-  if (names.empty()) return {};
-  return fmt::format(
-      " The 95% interval excludes zero for: {}. It holds for one measure alone, whereas the verdict has "
-      "Holm's "
-      "correction for all tests of the study; more seeds would decide.",
-      fmt::join(names, ", "));
 }
 
 std::string join_first_groups(std::vector<std::string> groups) {
@@ -90,30 +53,15 @@ double compute_mean_trapped_count(const Json& study_case) {
   return std::round(100 * sum / static_cast<double>(study_case["runs"].size())) / 100;
 }
 
-std::string describe_person_outcomes(const Json& study_case) {
-  const Json& statistics = study_case["statistics"];
-  const std::string person_count = format_value(study_case["person_count"]);
-  if (study_case["incomplete_count"] == 0)
-    return fmt::format("all {} persons are evacuated in every run.", person_count);
-  const Json caught = statistics.value(kCaughtCount.key, Json());
-  return fmt::format(
-      "on average {} of {} persons are not evacuated{} (end reason: {}).",
-      format_mean(statistics[kNotExitedCount.key]["mean"]), person_count,
-      caught.is_null() ? "" : fmt::format(", of whom {} are caught", format_mean(caught["mean"])),
-      describe_end_reasons(study_case));
-}
-
 std::string describe_outcomes(const Json& study, const Json& study_case) {
-  if (has_person_results(study_case)) return describe_person_outcomes(study_case);
   if (study_case["incomplete_count"] == 0)
-    return fmt::format("all {} agents are evacuated in every run.", format_value(study_case["agent_count"]));
+    return fmt::format("all {} agents are evacuated in every run.", format_value(study["agent_count"]));
   const double trapped_count = compute_mean_trapped_count(study_case);
   return fmt::format(
-      "{} of {} runs end with agents remaining (end reason: {}); on average {} of {} agents are not "
-      "evacuated.{}",
+      "{} of {} runs end with agents remaining ({}); on average {} of {} agents are not evacuated.{}",
       study_case["incomplete_count"].dump(), study["seed_count"].dump(), describe_end_reasons(study_case),
       study_case["statistics"][kNotEvacuatedCount.key]["mean"].get<double>(),
-      format_value(study_case["agent_count"]),
+      format_value(study["agent_count"]),
       trapped_count > 0 ? fmt::format(" Of those, {} are trapped.", trapped_count) : "");
 }
 
@@ -133,20 +81,6 @@ bool has_more_stranded_agents(const Json& variant, const Json& baseline) {
   });
 }
 
-/// The zones, modes, hazards and measurements of `variant` with a change beyond chance.
-std::vector<std::string> list_changed_subjects(const Json& variant) {
-  std::vector<std::string> subjects;
-  for (const SubjectSection& section : kSubjectSections) {
-    for (const auto& [id, subject] : variant[section.key].items()) {
-      const auto is_clear = [](const Json& change) {
-        return !change.is_null() && change["is_beyond_chance"] == true;
-      };
-      if (std::ranges::any_of(subject.value("difference", Json()), is_clear)) subjects.push_back(id);
-    }
-  }
-  return subjects;
-}
-
 /// `unclear` lists the changes that are within chance.
 std::string describe_effects(const Json& variant, const std::string& unclear, bool has_several_seeds,
                              bool has_same_trapped_count) {
@@ -159,17 +93,13 @@ std::string describe_effects(const Json& variant, const std::string& unclear, bo
       groups.push_back(fmt::format("{} ({})", id, changes));
   }
   const std::string clear = describe_changes(variant["difference"], true);
-  const std::vector<std::string> subjects = list_changed_subjects(variant);
-  if (clear.empty() && groups.empty() && subjects.empty())
+  if (clear.empty() && groups.empty())
     return fmt::format("Every {}change, of each group too, is within chance{}{}.",
                        has_same_trapped_count ? "" : "other ", unclear.empty() ? "" : ": ", unclear);
   std::vector<std::string> sentences;
   if (!clear.empty()) sentences.push_back(fmt::format("Changes beyond chance: {}.", clear));
   if (!groups.empty())
     sentences.push_back(fmt::format("Groups that change beyond chance: {}.", join_first_groups(groups)));
-  if (!subjects.empty())
-    sentences.push_back(fmt::format("Zones, modes, hazards or measurements that change beyond chance: {}.",
-                                    join_first_groups(subjects)));
   if (!unclear.empty()) sentences.push_back(fmt::format("No clear change: {}.", unclear));
   return fmt::to_string(fmt::join(sentences, " "));
 }
@@ -177,7 +107,6 @@ std::string describe_effects(const Json& variant, const std::string& unclear, bo
 }  // namespace
 
 std::string describe_case(const Json& study_case) {
-  if (const Json& id = study_case["variant"]; id.is_string()) return id;
   std::vector<std::string> parts;
   for (const auto& [verb, key] : {std::pair("closed", "closures"), {"opened", "openings"}}) {
     if (const auto events = study_case[key].get<std::vector<std::string>>(); !events.empty())
@@ -186,17 +115,11 @@ std::string describe_case(const Json& study_case) {
   return parts.empty() ? "baseline" : fmt::to_string(fmt::join(parts, " and "));
 }
 
-bool has_person_results(const Json& study_case) {
-  return study_case["statistics"].contains(kNotExitedCount.key);
-}
-
 std::string describe_end_reasons(const Json& study_case) {
   std::vector<std::string> parts;
-  for (const auto& [reason, count] : study_case["end_reasons"].items()) {
-    parts.push_back(fmt::format("{}{} in {} run{}",
-                                reason == "ticks" || reason == "duration" ? "cut off by " : "", reason,
-                                count.dump(), count == 1 ? "" : "s"));
-  }
+  for (const auto& [reason, count] : study_case["end_reasons"].items())
+    parts.push_back(fmt::format("{} {}{}", count.dump(),
+                                reason == "ticks" || reason == "duration" ? "cut off by " : "", reason));
   return fmt::to_string(fmt::join(parts, ", "));
 }
 
@@ -218,8 +141,7 @@ std::string describe_verdict(const Json& study, const Json& study_case) {
   }
   return text + " " +
          describe_effects(study_case, describe_changes(difference, false), has_several_seeds,
-                          has_same_trapped_count) +
-         explain_correction(difference);
+                          has_same_trapped_count);
 }
 
 std::vector<std::string> rank_groups(const Json& variant) {

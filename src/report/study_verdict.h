@@ -8,11 +8,8 @@
 
 namespace throng {
 
-/// "baseline", the variant's ID, or what the case closes and opens.
+/// "baseline", or what the case closes and opens.
 std::string describe_case(const nlohmann::ordered_json& study_case);
-
-/// Whether the case is of a study of a district, which counts persons.
-bool has_person_results(const nlohmann::ordered_json& study_case);
 
 /// Such as "3 evacuated, 2 trapped".
 std::string describe_end_reasons(const nlohmann::ordered_json& study_case);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 namespace throng {
@@ -23,12 +22,6 @@ std::string format_value(const nlohmann::ordered_json& value, bool is_signed) {
   return sign + (value.is_number_integer() ? fmt::format("{}{}", value < 0 ? "-" : "",
                                                          fmt::group_digits(std::abs(value.get<int64_t>())))
                                            : value.dump());
-}
-
-std::string format_mean(double mean, bool is_signed) {
-  using Json = nlohmann::ordered_json;
-  return format_value(
-      std::abs(mean) >= 100 || mean == std::round(mean) ? Json(std::llround(mean)) : Json(mean), is_signed);
 }
 
 std::string format_text_table(Table table, size_t max_row_count) {

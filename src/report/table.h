@@ -16,9 +16,6 @@ struct Table {
 /// A number with thousands separators, a string, or a dash for null. `is_signed` adds a plus sign.
 std::string format_value(const nlohmann::ordered_json& value, bool is_signed = false);
 
-/// The same for a mean, without decimals if it is whole or at least 100.
-std::string format_mean(double mean, bool is_signed = false);
-
 /// A blank line and the first `max_row_count` rows in aligned columns, for a terminal; empty without rows.
 std::string format_text_table(Table table, size_t max_row_count = SIZE_MAX);
 

@@ -40,7 +40,7 @@ std::vector<float> compute_passage_capacities(const World& world, const RouteGra
     const bool is_behind_door = std::ranges::all_of(graph.get_passage_anchors(index), [&](uint32_t other) {
       return closed_doors.is_cut_off(graph.anchors[other].twin);
     });
-    if (anchor.squeeze_gap_mm == 0 || is_behind_door || graph.is_gate_closed(anchor, state)) continue;
+    if (anchor.squeeze_gap_mm == 0 || is_behind_door || state.is_closed(anchor.connector_closable)) continue;
     capacities[index] = passage.capacity;
     if (is_way_out(world, state, anchor)) {
       final_capacities[passage.source_room] += passage.capacity;

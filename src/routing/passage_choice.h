@@ -21,8 +21,7 @@ FreeRoute find_free_route(RouteView& view, const RouteTarget& destination, const
 
 /// The routes to `passage` for the body that walks to `destination`.
 constexpr RouteTarget make_passage_target(const RouteTarget& destination, uint32_t passage) {
-  return {passage, destination.min_gap_mm, RouteTarget::Kind::kPassage, destination.is_squeezing,
-          destination.is_step_free};
+  return {passage, destination.min_gap_mm, RouteTarget::Kind::kPassage, destination.is_squeezing};
 }
 
 /// The passage that the option of `state` stands for at `position`, or kNoIndex: the nearest of those that

@@ -60,19 +60,6 @@ class RouteDecision {
   /// Returns false when the pedestrian is done with `via`.
   bool pursue_zone(const Via& via);
 
-  // carrier_decision.cpp defines these five.
-  /// The shuttle whose stop is its pending zone, or null.
-  const CarrierService* find_pending_shuttle() const;
-  /// Returns false when the shuttle is closed or no stop has a route. With `has_chosen`, the pedestrian keeps
-  /// its stop while that has one.
-  bool pursue_stop(const CarrierService& shuttle, bool has_chosen);
-  /// Whether a crowd holds it up within sight of its stop. If it pressed on, the crowd would block the buses.
-  bool is_queued_before_stop(const Via& via) const;
-  /// The index of the nearest stop within those of `shuttle`, or kNoIndex.
-  uint32_t choose_stop(const CarrierService& shuttle) const;
-  /// Returns false unless the best route to `destination` takes a lift.
-  bool try_walk_to_lift(const RouteTarget& destination);
-
   /// Returns false when there is no route.
   bool pursue_exits(const RouteTarget& destination);
 
@@ -94,8 +81,6 @@ class RouteDecision {
   /// In the zone that it has just reached, it first walks to a position, so that it does not block the
   /// border. `zone_candidate` is that of the last revision, or kNoIndex.
   void wait_for_route(uint32_t zone_candidate);
-  /// Steers a pedestrian beside the entry of stairs or an escalator that it would block.
-  void clear_steps();
   /// Whether it has had to queue on its way to a zone, and can reach no open exit. It walks on but counts as
   /// trapped, since trapped pedestrians may fill that zone for good.
   bool is_queued_without_exit() const;
@@ -112,10 +97,7 @@ class RouteDecision {
   uint64_t seed_;
   Tick tick_;
   Entity& agent_;
-  /// Never RouteState::has_lift.
   RouteState state_;
-  /// The lift that a revision has chosen.
-  uint32_t lift_ = kNoIndex;
   /// Constant for the pedestrian: its lane in the low 16 bits, then whether it knows distant queues.
   uint64_t traits_;
   Walker walker_;

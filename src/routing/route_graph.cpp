@@ -66,8 +66,6 @@ RouteGraph read_route_graph(const WorldFile& file) {
   visit_sections(graph, [&]<typename T>(std::string_view name, std::span<const T>& values) {
     values = file.get_section<T>(name);
   });
-  if (file.has_section(kPatchHazardsSection))
-    graph.patch_hazards = file.get_section<PatchHazard>(kPatchHazardsSection);
   return graph;
 }
 

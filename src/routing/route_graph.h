@@ -5,7 +5,6 @@
 #include <span>
 
 #include "spatial/box_tree.h"
-#include "world/closures.h"
 #include "world/mesh.h"
 #include "world/world_file.h"
 
@@ -76,9 +75,7 @@ struct Anchor {
   /// The passage that the gate is part of, or kNoIndex.
   uint32_t passage = kNoIndex;
   /// Added to the cost of a route that leaves the patch here and continues.
-  uint32_t penalty_cost : 31 = 0;
-  /// 1 if the gate leads from a level onto stairs or an escalator.
-  uint32_t has_steps : 1 = 0;
+  uint32_t penalty_cost = 0;
   /// The distance between the walls at the ends of the gate; 0 against the direction of an escalator. Into an
   /// exit or a zone it is less where walls keep a body's centre from crossing.
   uint16_t gap_mm = kUnlimitedGap;
@@ -113,15 +110,6 @@ struct Patch {
   /// Rooms are the parts of the mesh between barriers.
   uint32_t room = 0;
 };
-
-/// The closables that blocking hazards close once they have reached a part of a patch, and all of it;
-/// kNoIndex if they never do.
-struct PatchHazard {
-  uint32_t first_closable = kNoIndex;
-  uint32_t last_closable = kNoIndex;
-};
-
-inline constexpr std::string_view kPatchHazardsSection = "hazard.patches";
 
 /// Adjoining gates, in one direction, in front of which a queue can form: a barrier, or the border of an exit
 /// or a zone. A border counts only for the routes that end there.
@@ -175,23 +163,6 @@ struct RouteGraph {
   std::span<const uint32_t> area_patches;
   std::span<const uint32_t> zone_triangle_offsets;
   std::span<const ZoneTriangle> zone_triangles;
-  /// By patch; empty without blocking hazards.
-  std::span<const PatchHazard> patch_hazards;
-
-  /// Whether hazards forbid going from one patch to the next. A patch that is partly reached can be entered
-  /// only from another such patch, and one that is wholly reached is sealed. There are `patch_hazards`.
-  bool is_blocked(uint32_t patch, uint32_t next_patch, const ClosureState& state) const {
-    const PatchHazard& own = patch_hazards[patch];
-    const PatchHazard& next = patch_hazards[next_patch];
-    return state.is_closed(own.last_closable) || state.is_closed(next.last_closable) ||
-           (state.is_closed(next.first_closable) && !state.is_closed(own.first_closable));
-  }
-
-  /// Whether `state` forbids leaving the patch at `anchor`, for a reason other than a door.
-  bool is_gate_closed(const Anchor& anchor, const ClosureState& state) const {
-    return state.is_closed(anchor.connector_closable) ||
-           (!patch_hazards.empty() && is_blocked(anchor.patch, anchors[anchor.twin].patch, state));
-  }
 
   const Patch& get_cell_patch(uint32_t cell) const { return patches[cell_slots[cell].patch]; }
 

@@ -47,8 +47,7 @@ inline bool is_passable(const RouteQuery& query, const Anchor& anchor, uint32_t 
       query.graph.passages[anchor.passage].is_inner_cross_section == 0)
     return false;
   return (destination.is_squeezing ? anchor.squeeze_gap_mm : anchor.gap_mm) >= destination.min_gap_mm &&
-         !(destination.is_step_free && anchor.has_steps != 0) &&
-         !query.graph.is_gate_closed(anchor, query.state);
+         !query.state.is_closed(anchor.connector_closable);
 }
 
 /// `entry_cost` is that beyond the gate of `anchor`; 0 stands for an arrival, and is kept.

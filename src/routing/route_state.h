@@ -48,8 +48,8 @@ struct RouteState {
   uint32_t has_left_queue : 1;
   /// A SidewalkMode.
   uint32_t sidewalk_mode : 2;
-  /// One more than its next passage modulo kOptionCount, in a zone than its candidate position, or than its
-  /// lift; 0 for none.
+  /// One more than its next passage modulo kOptionCount or, in a zone, than its candidate position; 0 for
+  /// none.
   uint32_t option : 18;
 
   static constexpr uint32_t kMaxCrowding = 3;
@@ -59,15 +59,6 @@ struct RouteState {
   uint32_t get_option() const { return option - 1U; }
   /// kNoIndex clears it.
   void set_option(uint32_t index) { option = index == kNoIndex ? 0 : index % kOptionCount + 1; }
-
-  /// Whether it walks to the lift get_option() or waits for it. The two bits have no other use together.
-  bool has_lift() const { return is_in_zone != 0 && is_diverted != 0; }
-  /// kNoIndex ends that state. Until then, it has no passage and ignores its pending zone.
-  void set_lift(uint32_t lift) {
-    has_zone = 0;
-    is_in_zone = is_diverted = lift != kNoIndex ? 1 : 0;
-    set_option(lift);
-  }
 };
 
 /// RouteState::is_walking, and RouteState::has_zone with is_in_zone, as masks of Entity::progress. A trapped

@@ -33,18 +33,9 @@ const RouteStates::Parts& RouteStates::get_parts(const ClosureState& state) {
   }
   const ClosureState& door_state = intern_state(reduced);
   copy_closures(closables.get_connector_closable(0), closables.connector_count);
-  std::vector<bool> reached_rooms(graph_.patch_hazards.empty() ? 0 : graph_.room_offsets.size() - 1);
-  for (size_t patch = 0; patch < graph_.patch_hazards.size(); ++patch) {
-    for (const uint32_t closable :
-         {graph_.patch_hazards[patch].first_closable, graph_.patch_hazards[patch].last_closable}) {
-      if (!state.is_closed(closable)) continue;
-      reduced.set_closed(closable, true);
-      reached_rooms[graph_.patches[patch].room] = true;
-    }
-  }
   const ClosedDoors& closed_doors =
       closed_doors_.try_emplace(&door_state, world_, graph_, door_state, closed_patches_).first->second;
-  return parts_[&state] = {&door_state, &intern_state(reduced), &closed_doors, std::move(reached_rooms)};
+  return parts_[&state] = {&door_state, &intern_state(reduced), &closed_doors};
 }
 
 const ClosedDoors& RouteStates::get_closed_doors(const ClosureState& state) {
@@ -71,10 +62,7 @@ const ClosureState& RouteStates::reduce_passage_state(const ClosureState& state,
   const Passage& record = graph_.passages[passage];
   const bool is_affected =
       std::ranges::any_of(std::array{record.source_room, record.target_room, graph_.patches[patch].room},
-                          [&](uint32_t room) {
-                            return parts.closed_doors->has_room(room) ||
-                                   (!parts.reached_rooms.empty() && parts.reached_rooms[room]);
-                          }) ||
+                          [&](uint32_t room) { return parts.closed_doors->has_room(room); }) ||
       std::ranges::any_of(graph_.get_passage_anchors(passage), [&](uint32_t anchor) {
         return state.is_closed(graph_.anchors[anchor].connector_closable);
       });

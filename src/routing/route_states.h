@@ -32,11 +32,9 @@ class RouteStates {
   struct Parts {
     /// The closed doors, and the closed exits on whose borders they act.
     const ClosureState* door_state = nullptr;
-    /// Those, the closed connectors and the reached patches.
+    /// Those and the closed connectors.
     const ClosureState* graph_state = nullptr;
     const ClosedDoors* closed_doors = nullptr;
-    /// By room: whether a hazard has reached one of its patches. Empty without blocking hazards.
-    std::vector<bool> reached_rooms;
   };
 
   const Parts& get_parts(const ClosureState& state);

@@ -6,7 +6,7 @@
 
 namespace throng {
 
-/// What a set of routes leads to, and for whom.
+/// What a set of routes leads to, and for how wide a body.
 struct RouteTarget {
   enum class Kind : uint8_t { kExitSet, kZone, kPassage };
   uint32_t index = 0;
@@ -14,13 +14,11 @@ struct RouteTarget {
   Kind kind = Kind::kExitSet;
   /// Whether `min_gap_mm` is the width of the body, without a margin.
   bool is_squeezing = false;
-  /// Whether the routes enter no stairs and no escalator.
-  bool is_step_free = false;
 
   /// The lowest bit is zero.
   uint64_t get_key() const {
     return uint64_t{index} << 32 | uint64_t{min_gap_mm} << 8 | uint64_t{is_squeezing} << 7 |
-           uint64_t{is_step_free} << 6 | uint64_t{static_cast<uint8_t>(kind)} << 1;
+           uint64_t{static_cast<uint8_t>(kind)} << 1;
   }
 };
 

@@ -1,7 +1,5 @@
 #include "routing/route_view.h"
 
-#include "routing/lift_routes.h"
-
 namespace throng {
 namespace {
 
@@ -37,12 +35,6 @@ bool is_in_destination(const RouteView& view, const RouteTarget& destination, ui
              ? is_in_area(world.get_mesh(), cell, world.get_closables().exit_count + destination.index)
              : find_open_exit(world, view.get_doors(), view.get_state(), cell, position, destination.index) !=
                    kNoIndex;
-}
-
-const std::vector<uint32_t>& RouteView::get_lift_costs(const RouteTarget& destination) {
-  std::vector<uint32_t>& costs = lift_costs_[destination.get_key()];
-  if (costs.empty()) costs = compute_lift_costs(*this, destination);
-  return costs;
 }
 
 void RouteView::release_if_expired(Tick tick) {
@@ -81,18 +73,6 @@ const OnwardRoutes& RouteView::get_onward_routes(const RouteTarget& destination,
   return *routes;
 }
 
-bool RouteView::enters_blocked_patch(uint32_t cell, const Point2& from, const Point2& to) const {
-  bool is_blocked = false;
-  uint32_t patch = graph_->cell_slots[cell].patch;
-  is_segment_free(get_mesh(), cell, from, to, [&](const Edge& portal) {
-    const uint32_t next_patch = graph_->cell_slots[portal.neighbor_cell].patch;
-    is_blocked = next_patch != patch && graph_->is_blocked(patch, next_patch, *state_);
-    patch = next_patch;
-    return !is_blocked;
-  });
-  return is_blocked;
-}
-
 float RouteView::get_capacity(uint32_t passage) {
   if (capacities_ == nullptr) capacities_ = cache_->get_capacities(*state_);
   return (*capacities_)[passage];
@@ -117,19 +97,13 @@ std::pair<const CellRoutes*, CellRoutes::Start> RouteView::find_start_beside_doo
     const RouteTarget& destination, uint32_t cell, const Point2& position) {
   constexpr int32_t kOffsetMm = 3 * kOnDoorMm;
   const DoorScreen doors = get_cell_routes(destination, cell).get_patch_routes().get_layout().closed_doors;
+  const bool is_on_door = is_near_door(doors, position, kOnDoorMm);
   const Mesh& mesh = get_mesh();
-  const auto is_near_portal = [&](const Edge& edge) {
-    return !edge.is_wall() &&
+  const auto is_at_border = [&](const Edge& edge) {
+    return !edge.is_wall() && enters_area(mesh, edge) &&
            compute_distance(position, find_nearest_point(edge.start, edge.end, position)) < kOffsetMm;
   };
-  const auto is_at_border = [&](const Edge& edge) { return is_near_portal(edge) && enters_area(mesh, edge); };
-  const auto is_at_contour = [&](const Edge& edge) {
-    return is_near_portal(edge) &&
-           graph_->cell_slots[edge.neighbor_cell].patch != graph_->cell_slots[cell].patch;
-  };
-  const bool is_on_line = is_near_door(doors, position, kOnDoorMm) ||
-                          (is_sealed(cell) && std::ranges::any_of(mesh.get_edges(cell), is_at_contour));
-  if (!is_on_line && std::ranges::none_of(mesh.get_edges(cell), is_at_border)) return {};
+  if (!is_on_door && std::ranges::none_of(mesh.get_edges(cell), is_at_border)) return {};
   const auto measure_clearance = [&](uint32_t point_cell, const Point2& point) {
     return measure_wall_distance(
         mesh, point_cell, point,
@@ -140,7 +114,7 @@ std::pair<const CellRoutes*, CellRoutes::Start> RouteView::find_start_beside_doo
       const Point2 point = {position.x + offset_x, position.y + offset_y};
       if (is_near_door(doors, point, kOnDoorMm) || crosses_closed_door(cell, position, point)) continue;
       const uint32_t point_cell = find_adjacent_cell(get_mesh(), *state_, cell, point);
-      if (point_cell == kNoIndex || (!is_on_line && measure_clearance(point_cell, point) <=
+      if (point_cell == kNoIndex || (!is_on_door && measure_clearance(point_cell, point) <=
                                                         measure_clearance(cell, position) + kOnDoorMm))
         continue;
       const CellRoutes& routes = get_cell_routes(destination, point_cell);
@@ -160,8 +134,8 @@ std::pair<const CellRoutes*, CellRoutes::Start> RouteView::find_start_beyond_gat
   if (doors.empty()) return {&own_routes, {}};
   for (const Anchor& anchor : get_graph().get_anchors(get_graph().patches[patch])) {
     const Edge& gate = mesh.edges[anchor.edge];
-    if (anchor.squeeze_gap_mm < destination.min_gap_mm || get_graph().is_gate_closed(anchor, *state_) ||
-        (destination.is_step_free && anchor.has_steps != 0) || !is_leg_blocked(doors, gate.start, gate.end)) {
+    if (anchor.squeeze_gap_mm < destination.min_gap_mm || state_->is_closed(anchor.connector_closable) ||
+        !is_leg_blocked(doors, gate.start, gate.end)) {
       continue;
     }
     for (const double fraction : {0.5, 0.3, 0.7, 0.1, 0.9, 0.02, 0.98}) {

@@ -34,8 +34,6 @@ class RouteView {
 
   /// Without `has_tolls`, they ignore the tolls of get_table().
   const OnwardRoutes& get_onward_routes(const RouteTarget& destination, bool has_tolls);
-  /// The result of compute_lift_costs.
-  const std::vector<uint32_t>& get_lift_costs(const RouteTarget& destination);
   /// An element of compute_passage_capacities.
   float get_capacity(uint32_t passage);
 
@@ -82,20 +80,7 @@ class RouteView {
     return closed_doors_->is_line_blocked(get_mesh().cells[cell].surface, from, to);
   }
 
-  /// Whether the straight way from `from`, which is in `cell`, to `to` enters a patch that a hazard blocks.
-  bool crosses_hazard(uint32_t cell, const Point2& from, const Point2& to) const {
-    return !graph_->patch_hazards.empty() && enters_blocked_patch(cell, from, to);
-  }
-
  private:
-  /// Whether a hazard has reached the whole patch of `cell`.
-  bool is_sealed(uint32_t cell) const {
-    return !graph_->patch_hazards.empty() &&
-           state_->is_closed(graph_->patch_hazards[graph_->cell_slots[cell].patch].last_closable);
-  }
-
-  bool enters_blocked_patch(uint32_t cell, const Point2& from, const Point2& to) const;
-
   static constexpr size_t kMinSlotCount = 4096;
   static constexpr Tick kReleaseIntervalTicks = 512;
 
@@ -111,8 +96,7 @@ class RouteView {
   const PatchRoutes& load_routes(const RouteTarget& destination, uint32_t patch);
   /// A walker on the line of a closed door can be in a cell on the door's other side. Its route then starts a
   /// few millimetres from the line, on its own side. Likewise, that of a walker in the strip between a wall
-  /// and an exit or a zone starts in that area, and that of one on the outline of a hazard starts outside it.
-  /// The start is empty for any other walker.
+  /// and an exit or a zone starts in that area. The start is empty for any other walker.
   std::pair<const CellRoutes*, CellRoutes::Start> find_start_beside_door(const RouteTarget& destination,
                                                                          uint32_t cell,
                                                                          const Point2& position);
@@ -140,8 +124,6 @@ class RouteView {
   /// By the key of the destination, plus 1 under `tolled_routes_`.
   std::unordered_map<uint64_t, std::shared_ptr<const OnwardRoutes>> onward_routes_;
   std::shared_ptr<const std::vector<float>> capacities_;
-  /// By the key of the destination.
-  std::unordered_map<uint64_t, std::vector<uint32_t>> lift_costs_;
 };
 
 /// The first open exit of `exit_set` that contains `position` in `cell`, unless that is in front of a closed

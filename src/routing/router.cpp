@@ -395,7 +395,7 @@ uint32_t Router::find_reached_exit(Tick tick, const Entity& agent) const {
   const RouteState state = get_route_state(agent);
   if (state.has_zone != 0 || !state.is_initialized()) return kNoIndex;
   const uint32_t exit_set =
-      world_->get_population().cohorts[agent.cohort].get_exit_set(state.is_fallback != 0);
+      state.is_fallback != 0 ? 0 : world_->get_population().cohorts[agent.cohort].exit_set;
   return find_open_exit(*world_, doors_, schedule_.get_state(tick), agent.location,
                         {agent.position.x, agent.position.y}, exit_set);
 }

@@ -151,9 +151,6 @@ Steering keep_to_sidewalk(RouteView& view, const RouteTarget& target, Tick tick,
   }
   PlaneRay ray = aim_at_node(mesh, walker, *step);
   if (carriageway != nullptr) ray = steepen_ray(mesh, walker, *carriageway, ray);
-  if (view.crosses_hazard(walker.cell, walker.position,
-                          shift_point(ray.origin, ray.direction * ray.length_mm)))
-    return steering;
   state.sidewalk_mode = advance_sidewalk_mode(mode, agent, route.direction, ray.direction);
   const Angle direction = compute_angle(ray.direction);
   float straight_mm = kNodeApproachShare * ray.length_mm;

@@ -236,12 +236,10 @@ std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& des
               leaves_route ? std::min(kOffRouteProbeMm, steering.straight_distance_mm) : kLaneProbeMm))) {
     steering = steer_strictly(false);
   }
-  // The funnel knows a closed door only where the route bends round it, and no hazard. No leg crosses either.
+  // The funnel knows a closed door only where the route bends round it, but no leg crosses one.
   const Point2 end = compute_point_ahead(walker, steering.direction,
                                          std::min(steering.straight_distance_mm + kAimDepthMm, kLookaheadMm));
-  if (view.crosses_closed_door(walker.cell, walker.position, end) ||
-      view.crosses_hazard(walker.cell, walker.position, end))
-    steering = steer_strictly(true);
+  if (view.crosses_closed_door(walker.cell, walker.position, end)) steering = steer_strictly(true);
   return avoid_door_end(view, walker, cursor, funnel.get_min_wall_inset_mm(), steering);
 }
 

@@ -58,8 +58,7 @@ std::vector<UsualDestination> list_usual_destinations(const World& world) {
     if (cohort.kind == Cohort::Kind::kVehicleFlow || cohort.count == 0) continue;
     const auto add_destination = [&](RouteTarget::Kind kind, uint32_t target_index, const Box2& box) {
       const RouteTarget target = {target_index,
-                                  static_cast<uint16_t>(compute_min_gap_mm(cohort.max_radius_mm)), kind,
-                                  false, cohort.is_step_free != 0};
+                                  static_cast<uint16_t>(compute_min_gap_mm(cohort.max_radius_mm)), kind};
       by_key.try_emplace(target.get_key(), UsualDestination{target}).first->second.area.add_box(box);
     };
     // A pedestrian can skip any zone, so it may set out from each earlier point of its way.
@@ -70,8 +69,7 @@ std::vector<UsualDestination> list_usual_destinations(const World& world) {
     }
     box.add_box(exit_set_boxes[cohort.exit_set]);
     add_destination(RouteTarget::Kind::kExitSet, cohort.exit_set, box);
-    if (cohort.fallback_exit_set == 0)
-      add_destination(RouteTarget::Kind::kExitSet, 0, get_world_footprint(world));
+    add_destination(RouteTarget::Kind::kExitSet, 0, get_world_footprint(world));
   }
   std::vector<UsualDestination> destinations;
   for (const auto& [key, destination] : by_key) {

@@ -62,8 +62,7 @@ bool ZonePositions::try_candidate(uint32_t candidate, Choice& choice) const {
   const bool is_reachable =
       is_segment_free(mesh_, walker_.cell, walker_.position, position,
                       [&](const Edge& edge) { return is_in_area(mesh_, edge.neighbor_cell, area_); }) &&
-      !view_.crosses_closed_door(walker_.cell, walker_.position, position) &&
-      !view_.crosses_hazard(walker_.cell, walker_.position, position);
+      !view_.crosses_closed_door(walker_.cell, walker_.position, position);
   if (is_reachable) choice = {candidate, position};
   return is_reachable;
 }

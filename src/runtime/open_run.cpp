@@ -152,34 +152,18 @@ std::shared_ptr<const World> open_run_world(const std::string& run, const RunDef
   return open_directory_world(run, definition);
 }
 
-std::vector<Variant> read_run_variants(const std::string& run, const RunDefinition& definition) {
-  if (!is_run_url(run))
-    return parse_variants(get_variant_text(open_directory_world(run, definition)->get_file()));
-  const RunUrl url = parse_run_url(run);
-  return parse_variants(
-      ClusterClient(url.cluster_url).send_request("GET", fmt::format("/runs/{}/variants", url.run_id)));
-}
-
-std::optional<RunStatus> find_run_status(const std::string& run) {
-  if (!is_run_url(run)) return std::nullopt;
+bool is_run_live(const std::string& run) {
+  if (!is_run_url(run)) return is_file_locked(get_run_lock_path(run));
   const RunUrl url = parse_run_url(run);
   ClusterClient client(url.cluster_url);
   try {
-    return nlohmann::json::parse(client.send_request("GET", fmt::format("/runs/{}/status", url.run_id)))
-        .get<RunStatus>();
+    const RunStatus status =
+        nlohmann::json::parse(client.send_request("GET", fmt::format("/runs/{}/status", url.run_id)));
+    return status.state == RunState::kQueued || status.state == RunState::kRunning;
   } catch (const InputError&) {
     // The server has only the read routes, or opening the run fails too.
-    return std::nullopt;
+    return true;
   }
-}
-
-bool is_run_live(const std::string& run, const std::optional<RunStatus>& status) {
-  if (!is_run_url(run)) return is_file_locked(get_run_lock_path(run));
-  return !status || status->state == RunState::kQueued || status->state == RunState::kRunning;
-}
-
-bool is_run_live(const std::string& run) {
-  return is_run_live(run, find_run_status(run));
 }
 
 }  // namespace throng

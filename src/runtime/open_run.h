@@ -3,9 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "protocol/coordinator.h"
 #include "query/run_reader.h"
-#include "world/variants.h"
 #include "world/world.h"
 
 namespace throng {
@@ -21,16 +19,7 @@ std::unique_ptr<RunReader> open_run(const std::string& run);
 /// reading the run's progress: a run that is neither live nor finished afterwards has stopped.
 bool is_run_live(const std::string& run);
 
-/// Absent unless `run` is on a cluster.
-std::optional<RunStatus> find_run_status(const std::string& run);
-
-/// As is_run_live above, with the result of find_run_status.
-bool is_run_live(const std::string& run, const std::optional<RunStatus>& status);
-
 /// The world of `run`, whose `definition` has this program's model version.
 std::shared_ptr<const World> open_run_world(const std::string& run, const RunDefinition& definition);
-
-/// The variants of the scenario of `run`, under the same condition.
-std::vector<Variant> read_run_variants(const std::string& run, const RunDefinition& definition);
 
 }  // namespace throng

@@ -51,12 +51,12 @@ bool wait_until(const std::function<bool()>& condition, Clock::duration timeout)
   return true;
 }
 
-std::string get_user_name(uid_t user) {
+std::string get_user_name() {
   passwd entry{};
   passwd* result = nullptr;
   std::array<char, 16 << 10> buffer{};
-  ::getpwuid_r(user, &entry, buffer.data(), buffer.size(), &result);
-  return result != nullptr ? entry.pw_name : std::to_string(user);
+  ::getpwuid_r(::geteuid(), &entry, buffer.data(), buffer.size(), &result);
+  return result != nullptr ? entry.pw_name : std::to_string(::geteuid());
 }
 
 std::filesystem::path get_sibling_executable(const std::string& name) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <sys/types.h>
-#include <unistd.h>
 
 #include <chrono>
 #include <filesystem>
@@ -20,8 +19,8 @@ using CommandLine = std::vector<std::string>;
 /// Polls `condition` until it holds, and returns false if `timeout` passes first.
 bool wait_until(const std::function<bool()>& condition, Clock::duration timeout);
 
-/// The login name of `user`, or else its numeric ID.
-std::string get_user_name(uid_t user = ::geteuid());
+/// The login name of this process's user, or else its numeric ID.
+std::string get_user_name();
 
 /// The file `name` in the directory of the running executable.
 std::filesystem::path get_sibling_executable(const std::string& name);

@@ -39,30 +39,6 @@ Distribution parse_lognormal(const YamlNode& node, const ValueRange& range) {
           std::min(range.max, median * factor)};
 }
 
-Distribution parse_cumulative(const YamlNode& node, const ValueRange& range) {
-  Distribution result = {Distribution::Kind::kCumulative};
-  for (const YamlNode* item : parse_list(node, kMaxCurvePointCount)) {
-    parse_pair(*item, "[value, share]");
-    const std::pair point(parse_number(*item->children[0], range),
-                          parse_number(*item->children[1], kShareRange));
-    // The share of the first point has exactly its value.
-    if (result.curve.empty()) result.curve.emplace_back(point.first, 0);
-    const auto [value, share] = result.curve.back();
-    if (point.first < value || point.second < share) {
-      throw LineError(item->line, "[{}, {}] follows [{}, {}]; neither the values nor the shares may decrease",
-                      point.first, point.second, value, share);
-    }
-    // Only the last point with the share 0 and the first with the share 1 bound the values.
-    if (point.second == 0) result.curve.clear();
-    if (share < 1) result.curve.push_back(point);
-  }
-  if (result.curve.empty() || result.curve.back().second != 1)
-    throw LineError(node.line, "expected points [value, share] whose last share is 1");
-  result.min = result.curve.front().first;
-  result.max = result.curve.back().first;
-  return result;
-}
-
 }  // namespace
 
 Distribution read_distribution(MappingReader& parent, const YamlNode& node, const ValueRange& range) {
@@ -79,12 +55,11 @@ Distribution read_distribution(MappingReader& parent, const YamlNode& node, cons
     reader.read_optional("uniform", [&](auto& value) { result = parse_uniform(value, range); });
     reader.read_optional("normal", [&](auto& value) { result = parse_normal(value, range); });
     reader.read_optional("lognormal", [&](auto& value) { result = parse_lognormal(value, range); });
-    reader.read_optional("cumulative", [&](auto& value) { result = parse_cumulative(value, range); });
-    if (std::ranges::count_if(std::array{"uniform", "normal", "lognormal", "cumulative"},
+    if (std::ranges::count_if(std::array{"uniform", "normal", "lognormal"},
                               [&](const char* key) { return reader.has_value(key); }) != 1) {
-      reader.add_error("expected exactly one of 'uniform', 'normal', 'lognormal' and 'cumulative'");
+      reader.add_error("expected exactly one of 'uniform', 'normal' and 'lognormal'");
     }
-    if (reader.has_value("uniform") || reader.has_value("cumulative")) return;
+    if (reader.has_value("uniform")) return;
     reader.read_optional("min", [&](auto& value) { result.min = parse_number(value, range); });
     reader.read_optional("max", [&](auto& value) { result.max = parse_number(value, range); });
   });

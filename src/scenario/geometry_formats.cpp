@@ -11,6 +11,7 @@ namespace throng {
 namespace {
 
 constexpr std::string_view kWhitespace = " \t\r\n\x1E";
+constexpr int kMaxCollectionDepth = 32;
 constexpr size_t kNoSizeLimit = std::numeric_limits<size_t>::max();
 
 /// A recursive-descent parser. GEOS's reader refuses unclosed rings and does not locate its errors.
@@ -117,7 +118,7 @@ class WktParser {
   }
 
   void parse_geometry(int depth) {
-    if (depth > kMaxGeometryDepth) throw_expected("fewer nested collections");
+    if (depth > kMaxCollectionDepth) throw_expected("fewer nested collections");
     const std::string type = peek_type();
     const auto accept_type = [&](std::initializer_list<std::string_view> names) {
       if (std::ranges::find(names, type) == names.end()) return false;
@@ -174,14 +175,26 @@ void append_position_lists(std::vector<PointList>& lists, const YamlNode& node) 
   for (const YamlNode* list : parse_list(node, kNoSizeLimit)) append_positions(lists.emplace_back(), *list);
 }
 
+/// Reads the member "crs" in its named, EPSG and linked forms, or JSON-FG's "coordRefSys".
+void merge_geojson_crs(RawGeometry& result, const YamlNode& object) {
+  for (const char* key : {"crs", "coordRefSys"}) {
+    const YamlNode* name = object.find_value(key);
+    if (name == nullptr || name->kind == YamlNode::Kind::kNull) continue;
+    for (const char* member : {"properties", "name", "code", "href"}) {
+      if (const YamlNode* value = name->find_value(member)) name = value;
+    }
+    merge_crs(result.crs, parse_crs(name->text, name->line), name->line);
+  }
+}
+
 void append_geojson(RawGeometry& result, const YamlNode& node, int depth) {
   if (node.kind == YamlNode::Kind::kNull) return;
-  if (depth > kMaxGeometryDepth) throw LineError(node.line, "invalid GeoJSON: too many nested collections");
+  if (depth > kMaxCollectionDepth) throw LineError(node.line, "invalid GeoJSON: too many nested collections");
   const auto append_all = [&](const YamlNode& list) {
     for (const YamlNode* item : parse_list(list, kNoSizeLimit)) append_geojson(result, *item, depth + 1);
   };
   if (node.kind == YamlNode::Kind::kSequence) return append_all(node);
-  merge_geojson_crs(result.crs, node);
+  merge_geojson_crs(result, node);
   const YamlNode& type_node = get_member(node, "type");
   const std::string type = convert_to_lower_case(type_node.text);
   if (type == "featurecollection") return append_all(get_member(node, "features"));
@@ -205,17 +218,6 @@ void append_geojson(RawGeometry& result, const YamlNode& node, int depth) {
 }
 
 }  // namespace
-
-void merge_geojson_crs(uint32_t& crs, const YamlNode& object) {
-  for (const char* key : {"crs", "coordRefSys"}) {
-    const YamlNode* name = object.find_value(key);
-    if (name == nullptr || name->kind == YamlNode::Kind::kNull) continue;
-    for (const char* member : {"properties", "name", "code", "href"}) {
-      if (const YamlNode* value = name->find_value(member)) name = value;
-    }
-    merge_crs(crs, parse_crs(name->text, name->line), name->line);
-  }
-}
 
 RawGeometry parse_wkt(std::string_view text) {
   return WktParser(text).parse_all();

@@ -20,13 +20,6 @@ struct RawGeometry {
   uint32_t crs = kUndeclaredCrs;
 };
 
-/// Of nested collections.
-inline constexpr int kMaxGeometryDepth = 32;
-
-/// Calls merge_crs for the member "crs" of a GeoJSON object, in its named, EPSG and linked forms, and for
-/// JSON-FG's "coordRefSys". Throws LineError.
-void merge_geojson_crs(uint32_t& crs, const YamlNode& object);
-
 /// Parses one or more WKT or EWKT geometries. Throws LineError with a line of `text`.
 RawGeometry parse_wkt(std::string_view text);
 

@@ -93,9 +93,7 @@ size_t GeometryReader::count_vertices(const YamlNode& geometry) {
     const auto [entry, is_new] = file_vertex_counts_.emplace(directory_ / name->text, 0);
     // A pipe can be read only once.
     std::error_code error;
-    if (!is_new || !std::filesystem::is_regular_file(entry->first, error) ||
-        is_binary_feature_file(entry->first))
-      return entry->second;
+    if (!is_new || !std::filesystem::is_regular_file(entry->first, error)) return entry->second;
     try {
       return entry->second = count_text_vertices(decode_geometry_text(read_input_file(entry->first)));
     } catch (const InputError&) {
@@ -126,42 +124,11 @@ void GeometryReader::check_vertex_count(const YamlNode& root) {
   }
 }
 
-std::filesystem::path GeometryReader::locate_file(const YamlNode& name) const {
-  return directory_ / parse_text(name);
-}
-
-void GeometryReader::check_crs(uint32_t crs, uint32_t line) {
-  if (crs == kGeographicCrs && !is_geographic_) {
-    throw LineError(line,
-                    "the geometry declares degrees; add 'crs: EPSG:4326' to the scenario, or remove "
-                    "the geometry's declaration if it is in metres");
-  }
-  merge_crs(crs_, crs, line);
-}
-
-void GeometryReader::add_file(const Hash128& hash, uint32_t crs, uint32_t line) {
-  file_hashes_.push_back(hash);
-  check_crs(crs, line);
-}
-
-FeatureFile GeometryReader::read_features(const YamlNode& name, const FeatureRequest& request) {
-  FeatureFile file;
+std::shared_ptr<const RawGeometry> GeometryReader::load_file(const YamlNode& name) {
+  const std::filesystem::path path = directory_ / parse_text(name);
+  std::shared_ptr<const RawGeometry>& geometry = files_[path];
   try {
-    file = read_feature_file(locate_file(name), request);
-  } catch (const InputError& error) {
-    throw LineError(name.line, "{}", error.what());
-  }
-  add_file(file.hash, file.crs, name.line);
-  return file;
-}
-
-std::shared_ptr<const RawGeometry> GeometryReader::load_file(const YamlNode& name, const std::string& layer) {
-  const std::filesystem::path path = locate_file(name);
-  std::shared_ptr<const RawGeometry>& geometry = files_[{path, layer}];
-  if (geometry) return geometry;
-  if (is_binary_feature_file(path) || !layer.empty())
-    return geometry = std::make_shared<RawGeometry>(merge_features(read_features(name, {.layer = layer})));
-  try {
+    if (geometry) return geometry;
     const std::string text = read_input_file(path);
     file_hashes_.push_back(hash_bytes(view_as_bytes(text)));
     geometry = std::make_shared<RawGeometry>(parse_geometry_text(text));
@@ -176,7 +143,12 @@ std::shared_ptr<const RawGeometry> GeometryReader::load_file(const YamlNode& nam
 std::shared_ptr<const RawGeometry> GeometryReader::load_geometry(const YamlNode& node) {
   if (auto entry = level_geometries_.extract(&node)) return entry.mapped();
   std::shared_ptr<const RawGeometry> geometry = parse_geometry(node);
-  check_crs(geometry->crs, node.line);
+  if (geometry->crs == kGeographicCrs && !is_geographic_) {
+    throw LineError(node.line,
+                    "the geometry declares degrees; add 'crs: EPSG:4326' to the scenario, or remove "
+                    "the geometry's declaration if it is in metres");
+  }
+  merge_crs(crs_, geometry->crs, node.line);
   return geometry;
 }
 
@@ -189,23 +161,18 @@ std::shared_ptr<const RawGeometry> GeometryReader::parse_geometry(const YamlNode
       return std::make_shared<RawGeometry>(parse_geometry_text(node.text));
     } catch (const LineError& error) {
       const std::string text = convert_to_lower_case(node.text);
-      const bool is_path = text.ends_with(".wkt") || text.ends_with(".csv") || text.ends_with("json") ||
-                           is_binary_feature_file(text);
+      const bool is_path = text.ends_with(".wkt") || text.ends_with(".csv") || text.ends_with("json");
       throw LineError(node.line, "{}{}", error.what(), is_path ? "; a file is written as {file: PATH}" : "");
     }
   }
   if (node.find_value("type") != nullptr) return std::make_shared<RawGeometry>(parse_geojson(node));
   for (size_t i = 0; i < node.children.size(); i += 2) {
     const YamlNode& key = *node.children[i];
-    const bool is_known = key.text == "file" || key.text == "layer";
-    if (is_known && node.find_value(key.text) == node.children[i + 1]) continue;
-    throw LineError(key.line, "expected only the key 'file', or 'file' and 'layer', found {}",
-                    key.describe_value());
+    if (i == 0 && key.text == "file") continue;
+    throw LineError(key.line, "expected only the key 'file', found {}", key.describe_value());
   }
-  const YamlNode* name = node.find_value("file");
-  const YamlNode* layer = node.find_value("layer");
-  if (name == nullptr) throw LineError(node.line, "expected WKT or {{file: PATH}}");
-  return load_file(*name, layer == nullptr || layer->kind == YamlNode::Kind::kNull ? "" : parse_text(*layer));
+  if (node.children.empty()) throw LineError(node.line, "expected WKT or {{file: PATH}}");
+  return load_file(*node.children[1]);
 }
 
 void GeometryReader::check_point(const ScenarioPoint& point, uint32_t line) const {
@@ -288,28 +255,26 @@ std::vector<Point2> GeometryReader::convert_points(const PointList& points, uint
 }
 
 Area GeometryReader::read_area(const YamlNode& node, LevelSpec* level) {
-  return convert_area(*load_geometry(node), node.line, level);
-}
-
-Area GeometryReader::convert_area(const RawGeometry& geometry, uint32_t line, LevelSpec* level) {
-  const auto raw_polygons = get_polygons(geometry, line);
+  const std::shared_ptr<const RawGeometry> geometry = load_geometry(node);
+  const auto raw_polygons = get_polygons(*geometry, node.line);
   if (!converter_) return {};
   std::vector<Polygon> polygons;
   for (const auto& rings : raw_polygons) {
     Polygon polygon;
     for (const PointList& ring : rings) {
-      (&ring == rings.data() ? polygon.shell : polygon.holes.emplace_back()) = convert_points(ring, line);
+      (&ring == rings.data() ? polygon.shell : polygon.holes.emplace_back()) =
+          convert_points(ring, node.line);
     }
     if (const std::optional<Point2> vertex = find_misplaced_hole(polygon)) {
-      check_holes(polygon, *converter_, line, level == nullptr ? 0 : kMaxObstacleWidthMm);
+      check_holes(polygon, *converter_, node.line, level == nullptr ? 0 : kMaxObstacleWidthMm);
       if (level != nullptr) level->outer_obstacle = vertex;
     }
     if (!polygon.shell.empty()) polygons.push_back(std::move(polygon));
   }
-  if (polygons.empty()) throw LineError(line, "the geometry is empty");
+  if (polygons.empty()) throw LineError(node.line, "the geometry is empty");
   Area area = unite_polygons(polygons);
   if (area.empty()) {
-    throw LineError(line, "the polygon at {} encloses no area at the resolution of 1 mm",
+    throw LineError(node.line, "the polygon at {} encloses no area at the resolution of 1 mm",
                     converter_->describe_point(polygons[0].shell[0]));
   }
   if (level != nullptr) level->covered_polygon = find_covered_polygon(polygons);

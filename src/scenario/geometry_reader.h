@@ -7,7 +7,7 @@
 #include <span>
 
 #include "scenario/area.h"
-#include "scenario/features/feature_file.h"
+#include "scenario/geometry_formats.h"
 #include "scenario/scenario.h"
 
 namespace throng {
@@ -61,31 +61,13 @@ class GeometryReader {
   /// "[x, y]".
   Point2 read_point(const YamlNode& node);
 
-  /// The features of the file that `name` names, whose coordinate system is the scenario's.
-  FeatureFile read_features(const YamlNode& name, const FeatureRequest& request);
-
-  /// As read_area, for geometry of the scenario's line `line`.
-  Area convert_area(const RawGeometry& geometry, uint32_t line, LevelSpec* level = nullptr);
-
-  /// Needs the frame.
-  std::vector<Point2> convert_points(const PointList& points, uint32_t line);
-
-  /// Null until choose_frame succeeds.
-  const CoordinateConverter* get_converter() const { return converter_ ? &*converter_ : nullptr; }
-
-  /// The path of the file that `name` names.
-  std::filesystem::path locate_file(const YamlNode& name) const;
-
-  /// Records a file that the caller has read: its hash, and the coordinate system that it declares.
-  void add_file(const Hash128& hash, uint32_t crs, uint32_t line);
-
  private:
   std::shared_ptr<const RawGeometry> load_geometry(const YamlNode& node);
   std::shared_ptr<const RawGeometry> parse_geometry(const YamlNode& node);
   size_t count_vertices(const YamlNode& geometry);
-  std::shared_ptr<const RawGeometry> load_file(const YamlNode& name, const std::string& layer);
-  void check_crs(uint32_t crs, uint32_t line);
+  std::shared_ptr<const RawGeometry> load_file(const YamlNode& name);
   void check_point(const ScenarioPoint& point, uint32_t line) const;
+  std::vector<Point2> convert_points(const PointList& points, uint32_t line);
 
   std::filesystem::path directory_;
   bool is_geographic_ = false;
@@ -94,8 +76,7 @@ class GeometryReader {
   /// The corners of the extent; longitudes are unwrapped across the antimeridian.
   std::optional<std::pair<ScenarioPoint, ScenarioPoint>> extent_;
   std::optional<CoordinateConverter> converter_;
-  /// By path and layer.
-  std::map<std::pair<std::filesystem::path, std::string>, std::shared_ptr<const RawGeometry>> files_;
+  std::map<std::filesystem::path, std::shared_ptr<const RawGeometry>> files_;
   std::vector<Hash128> file_hashes_;
   /// What extend_frame has parsed, so that read_area does not parse it again.
   std::map<const YamlNode*, std::shared_ptr<const RawGeometry>> level_geometries_;

@@ -25,20 +25,19 @@ struct FileSignature {
   std::string_view format;
 };
 
-constexpr FileSignature kUnsupportedFormats[] = {
-    {"\0\0\x27\x0A"sv, "a shapefile without the extension .shp"},
-    {"SQLite format", "a GeoPackage without the extension .gpkg"},
-    {"PK\x03\x04", "a ZIP archive"},
-    {"\x1F\x8B", "compressed with gzip"},
-    {"fgb\x03", "FlatGeobuf"},
-    {"PAR1", "GeoParquet"},
-    {"AC10", "a DWG drawing"},
-    {"  0\nSECTION", "a DXF drawing"},
-    {"  0\r\nSECTION", "a DXF drawing"},
-    {"ISO-10303", "an IFC model"},
-    {"<", "XML, such as KML, GML or SVG"},
-    {"0103000", "hexadecimal WKB"},
-    {"0106000", "hexadecimal WKB"}};
+constexpr FileSignature kUnsupportedFormats[] = {{"\0\0\x27\x0A"sv, "a shapefile"},
+                                                 {"SQLite format", "a GeoPackage"},
+                                                 {"PK\x03\x04", "a ZIP archive"},
+                                                 {"\x1F\x8B", "compressed with gzip"},
+                                                 {"fgb\x03", "FlatGeobuf"},
+                                                 {"PAR1", "GeoParquet"},
+                                                 {"AC10", "a DWG drawing"},
+                                                 {"  0\nSECTION", "a DXF drawing"},
+                                                 {"  0\r\nSECTION", "a DXF drawing"},
+                                                 {"ISO-10303", "an IFC model"},
+                                                 {"<", "XML, such as KML, GML or SVG"},
+                                                 {"0103000", "hexadecimal WKB"},
+                                                 {"0106000", "hexadecimal WKB"}};
 
 std::string convert_utf16_to_utf8(std::string_view contents) {
   std::string text(contents.size() / 2 * 3, '\0');

@@ -22,7 +22,7 @@ void ErrorList::throw_if_any() {
   std::ranges::stable_sort(errors_, {}, &std::pair<uint32_t, std::string>::first);
   std::vector<std::string> lines;
   for (const auto& [line, message] : errors_) {
-    lines.push_back(fmt::format("{}: {}", included_files.locate_line(path_, line), message));
+    lines.push_back(fmt::format("{}:{}: {}", path_.string(), line, message));
   }
   if (errors_.size() == kMaxErrorCount)
     lines.push_back(fmt::format("stopped after {} errors", kMaxErrorCount));
@@ -86,8 +86,8 @@ void MappingReader::check_keys() {
       if (hint.empty()) hint = fmt::format("; valid keys: {}", fmt::join(valid_keys_, ", "));
       errors_.add_error(key.line, fmt::format("{}unknown key {}{}", prefix_, key.describe_value(), hint));
     } else if (!is_new) {
-      errors_.add_error(key.line, fmt::format("{}duplicate key '{}', first on {}", prefix_, key.text,
-                                              errors_.included_files.describe_line(first->second)));
+      errors_.add_error(
+          key.line, fmt::format("{}duplicate key '{}', first on line {}", prefix_, key.text, first->second));
     }
   }
 }

@@ -6,7 +6,6 @@
 #include <string_view>
 #include <vector>
 
-#include "scenario/included_files.h"
 #include "scenario/yaml_document.h"
 
 namespace throng {
@@ -23,8 +22,6 @@ class ErrorList {
 
   /// Throws one InputError with a line "FILE:LINE: MESSAGE" for each error, in file order.
   void throw_if_any();
-
-  IncludedFiles included_files;
 
  private:
   std::filesystem::path path_;

@@ -19,10 +19,7 @@ inline constexpr ObjectSection kConnectorSection = {"connectors", "connector"};
 inline constexpr ObjectSection kDoorSection = {"doors", "door"};
 inline constexpr ObjectSection kExitSection = {"exits", "exit"};
 inline constexpr ObjectSection kZoneSection = {"zones", "zone"};
-inline constexpr ObjectSection kShuttleSection = {"shuttles", "shuttle"};
 inline constexpr ObjectSection kProfileSection = {"profiles", "profile"};
 inline constexpr ObjectSection kRoadSection = {"roads", "road"};
-inline constexpr ObjectSection kEvacuationZoneSection = {"evacuation_zones", "evacuation zone"};
-inline constexpr ObjectSection kHazardSection = {"hazards", "hazard"};
 
 }  // namespace throng

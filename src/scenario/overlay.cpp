@@ -1,4 +1,3 @@
-#include "base/parallel.h"
 #include "scenario/area.h"
 #include "spatial/noding.h"
 #include "spatial/plane_geometry.h"
@@ -62,14 +61,9 @@ class Coverage {
 /// The difference or the intersection of two unions of polygons.
 class Overlay {
  public:
-  /// `input_vertices` are sorted.
-  Overlay(const PlanarGraph& graph, std::span<const Point2> input_vertices, ThreadPool& pool)
+  Overlay(const PlanarGraph& graph, std::vector<Point2> input_vertices)
       : graph_(graph),
-        is_input_vertex_(collect_in_parallel<uint8_t>(pool, graph.vertices.size(),
-                                                      [&](size_t vertex, auto& output) {
-                                                        output.push_back(std::ranges::binary_search(
-                                                            input_vertices, graph.vertices[vertex]));
-                                                      })),
+        input_vertices_(std::move(input_vertices)),
         triangulation_(graph.vertices),
         degrees_(graph.vertices.size()) {
     for (uint32_t index = 0; index < graph.fragments.size(); ++index) {
@@ -170,7 +164,8 @@ class Overlay {
   void add_ring(std::span<const uint32_t> vertices, Polygon& polygon) const {
     std::vector<Point2> ring;
     for (const uint32_t vertex : vertices) {
-      if (degrees_[vertex] > 2 || is_input_vertex_[vertex] != 0) ring.push_back(graph_.vertices[vertex]);
+      const Point2& point = graph_.vertices[vertex];
+      if (degrees_[vertex] > 2 || std::ranges::binary_search(input_vertices_, point)) ring.push_back(point);
     }
     const double size = measure_ring(ring);
     if (size == 0) return;
@@ -183,7 +178,8 @@ class Overlay {
   }
 
   const PlanarGraph& graph_;
-  std::vector<uint8_t> is_input_vertex_;
+  /// Sorted.
+  std::vector<Point2> input_vertices_;
   Triangulation triangulation_;
   std::vector<uint32_t> degrees_;
   std::vector<bool> is_inside_;
@@ -203,9 +199,9 @@ Area overlay_polygons(std::span<const Polygon> first, std::span<const Polygon> s
   if (segments.empty()) return {};
   std::vector<Point2> input_vertices;
   for (const Segment& segment : segments) input_vertices.push_back(segment.start);
-  sort_in_parallel(pool, input_vertices);
+  std::ranges::sort(input_vertices);
   const PlanarGraph graph = node_segments(segments, pool);
-  Overlay overlay(graph, input_vertices, pool);
+  Overlay overlay(graph, std::move(input_vertices));
   overlay.mark_triangles(coverage, is_intersection);
   return overlay.trace_polygons();
 }

@@ -11,9 +11,6 @@ namespace throng {
 /// `text` with ASCII letters in lower case.
 std::string convert_to_lower_case(std::string_view text);
 
-/// `text` without the spaces, tabs and carriage returns at its ends.
-std::string_view trim_text(std::string_view text);
-
 /// `text` with U+FFFD in place of each byte sequence that is not UTF-8, as a file name may contain.
 std::string replace_invalid_utf8(std::string_view text);
 

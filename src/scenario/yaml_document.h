@@ -54,7 +54,6 @@ class YamlDocument {
   YamlDocument(const YamlDocument&) = delete;
 
   const YamlNode& get_root() const { return *root_; }
-  std::deque<YamlNode>& get_nodes() { return nodes_; }
 
  private:
   std::deque<YamlNode> nodes_;

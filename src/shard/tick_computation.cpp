@@ -368,9 +368,9 @@ std::vector<Record> TickComputation::take_records(CellKey key, RegionState& stat
   if (is_retained()) records.push_back({{key, RecordKind::kRetained}});
   if (context_.density_grid.is_sampled(tick_) && state.count_entities() > 0) {
     const std::span<const Entity> entities = state.compact_entities();
-    records.push_back({{key, RecordKind::kDensity},
-                       encode_density(context_.density_grid, context_.model.get_world().get_mesh(), entities,
-                                      context_.model.sample_roads(tick_, entities))});
+    records.push_back(
+        {{key, RecordKind::kDensity},
+         encode_density(context_.density_grid, context_.model.get_world().get_mesh(), entities)});
   }
   return records;
 }

@@ -94,11 +94,6 @@ ByteSpan read_block(ByteReader& reader, size_t max_size, Bytes& buffer) {
   return output;
 }
 
-void skip_block(ByteReader& reader) {
-  const uint64_t header = reader.read_varint();
-  reader.read_bytes(header % 2 == 0 ? header / 2 : reader.read_varint());
-}
-
 void copy_block(ByteReader& reader, std::span<uint8_t> output) {
   const uint64_t header = reader.read_varint();
   if (header / 2 != output.size())

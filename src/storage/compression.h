@@ -17,9 +17,6 @@ void append_raw_block(ByteSpan bytes, Bytes& output);
 /// Throws CorruptDataError.
 ByteSpan read_block(ByteReader& reader, size_t max_size, Bytes& buffer);
 
-/// Throws CorruptDataError.
-void skip_block(ByteReader& reader);
-
 /// Fills `output` with a block of exactly its size. Throws CorruptDataError.
 void copy_block(ByteReader& reader, std::span<uint8_t> output);
 

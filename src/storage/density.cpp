@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <numeric>
 #include <ranges>
 
 #include "storage/compression.h"
-#include "storage/digit_sort.h"
-#include "storage/road_samples.h"
 
 namespace throng {
 namespace {
@@ -21,6 +21,8 @@ struct Resolution {
 constexpr std::array<Resolution, 4> kResolutions = {
     {{50'000, 2000, 10}, {500'000, 2000, 50}, {8'000'000, 4000, 100}, {UINT64_MAX, 8000, 200}}};
 
+constexpr size_t kMinRadixSortSize = 512;
+constexpr int kMaxDigitBitCount = 13;
 constexpr size_t kMaxColumnSize = 1 << 28;
 
 int32_t divide_rounding_down(int32_t value, int32_t divisor) {
@@ -70,6 +72,24 @@ std::span<DensityCell> decode_density_cells(ByteReader& reader, std::vector<Dens
   return std::span(cells).subspan(first_index);
 }
 
+/// Sorts `cells` stably by the unsigned `get_key`, one digit at a time from the least significant.
+template <typename KeyFunction>
+void sort_by_digits(std::vector<DensityCell>& cells, std::vector<DensityCell>& buffer,
+                    const KeyFunction& get_key) {
+  const auto [min_key, max_key] = std::ranges::minmax(cells | std::views::transform(get_key));
+  const int bit_count = std::bit_width(max_key - min_key);
+  for (int shift = 0; shift < bit_count; shift += kMaxDigitBitCount) {
+    std::vector<uint32_t> offsets(size_t{1} << std::min(kMaxDigitBitCount, bit_count - shift));
+    const auto get_offset = [&, first_key = min_key](const DensityCell& cell) -> uint32_t& {
+      return offsets[((get_key(cell) - first_key) >> shift) & (offsets.size() - 1)];
+    };
+    for (const DensityCell& cell : cells) ++get_offset(cell);
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), 0U);
+    for (const DensityCell& cell : cells) buffer[get_offset(cell)++] = cell;
+    cells.swap(buffer);
+  }
+}
+
 void sort_density_cells(std::vector<DensityCell>& cells) {
   const auto is_less = [](const DensityCell& a, const DensityCell& b) {
     return get_cell_key(a) < get_cell_key(b);
@@ -91,18 +111,6 @@ void sort_density_cells(std::vector<DensityCell>& cells) {
     sort_by_digits(cells, buffer, [](const DensityCell& cell) { return cell.layer; });
   }
   cells.insert(cells.end(), sorted_flagged_cells.begin(), sorted_flagged_cells.end());
-}
-
-/// Appends the road samples of a payload to `roads`; earlier releases stored none.
-void decode_density_roads(ByteSpan payload, std::vector<RoadSample>& roads) {
-  ByteReader reader(payload);
-  const auto skip_cells = [&] {
-    for (int block = 0; block < 2 && !reader.get_remaining().empty(); ++block) skip_block(reader);
-  };
-  skip_cells();
-  if (!reader.get_remaining().empty()) reader.read_varint();
-  skip_cells();
-  if (!reader.get_remaining().empty()) decode_road_samples(reader, roads);
 }
 
 }  // namespace
@@ -163,8 +171,7 @@ std::vector<DensityCell> count_density(const DensityGrid& grid, const Mesh& mesh
   return cells;
 }
 
-Bytes encode_density(const DensityGrid& grid, const Mesh& mesh, std::span<const Entity> entities,
-                     std::vector<RoadSample> roads) {
+Bytes encode_density(const DensityGrid& grid, const Mesh& mesh, std::span<const Entity> entities) {
   const std::vector<DensityCell> cells = count_density(grid, mesh, entities);
   const auto first_connector_cell =
       std::ranges::lower_bound(cells, kConnectorLayerFlag, {}, &DensityCell::layer);
@@ -172,11 +179,8 @@ Bytes encode_density(const DensityGrid& grid, const Mesh& mesh, std::span<const 
       std::ranges::lower_bound(cells, kFirstSurfaceLayer, {}, &DensityCell::layer);
   Bytes payload;
   encode_density_cells({cells.begin(), first_surface_cell}, payload);
-  if (first_connector_cell != cells.end() || !roads.empty())
-    append_varint(payload, first_surface_cell - first_connector_cell);
-  if (first_surface_cell != cells.end() || !roads.empty())
-    encode_density_cells({first_surface_cell, cells.end()}, payload);
-  if (!roads.empty()) encode_road_samples(std::move(roads), payload);
+  if (first_connector_cell != cells.end()) append_varint(payload, first_surface_cell - first_connector_cell);
+  if (first_surface_cell != cells.end()) encode_density_cells({first_surface_cell, cells.end()}, payload);
   return payload;
 }
 
@@ -205,20 +209,6 @@ void merge_density_cells(std::vector<DensityCell>& cells) {
     }
   }
   cells.resize(size);
-}
-
-std::vector<DensityCell> merge_record_cells(std::span<const Bytes> payloads) {
-  std::vector<DensityCell> cells;
-  for (const Bytes& payload : payloads) decode_density(payload, cells);
-  merge_density_cells(cells);
-  return cells;
-}
-
-std::vector<RoadSample> merge_record_roads(std::span<const Bytes> payloads) {
-  std::vector<RoadSample> roads;
-  for (const Bytes& payload : payloads) decode_density_roads(payload, roads);
-  merge_road_samples(roads);
-  return roads;
 }
 
 std::vector<DensityCell> remove_surface_cells(std::vector<DensityCell> cells) {

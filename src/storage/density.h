@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "entity/road_sample.h"
 #include "world/catalog.h"
 #include "world/entity.h"
 #include "world/mesh.h"
@@ -54,19 +53,14 @@ std::vector<DensityCell> count_density(const DensityGrid& grid, const Mesh& mesh
                                        std::span<const Entity> entities);
 
 /// The payload of the kDensity record of `entities`, which each non-empty region stores at every sampled
-/// tick. `roads` is the result of Model::sample_roads for them.
-Bytes encode_density(const DensityGrid& grid, const Mesh& mesh, std::span<const Entity> entities,
-                     std::vector<RoadSample> roads);
+/// tick.
+Bytes encode_density(const DensityGrid& grid, const Mesh& mesh, std::span<const Entity> entities);
 
 /// Appends the cells of a payload to `cells`. Throws CorruptDataError.
 void decode_density(ByteSpan payload, std::vector<DensityCell>& cells);
 
 /// Sorts `cells`, and adds up those that several regions share.
 void merge_density_cells(std::vector<DensityCell>& cells);
-
-/// The merged cells and the merged road samples of the records of one tick. Throw CorruptDataError.
-std::vector<DensityCell> merge_record_cells(std::span<const Bytes> payloads);
-std::vector<RoadSample> merge_record_roads(std::span<const Bytes> payloads);
 
 /// The merged `cells` without their surface cells.
 std::vector<DensityCell> remove_surface_cells(std::vector<DensityCell> cells);

@@ -16,21 +16,19 @@ constexpr size_t kMaxTableSize = 1 << 28;
 constexpr int kBoxValueCount = 6;
 constexpr std::array<int32_t Point3::*, 3> kAxes = {&Point3::x, &Point3::y, &Point3::z};
 
-template <typename Integer>
-void write_counts(const BasicSparseCounts<Integer>& counts, stored::SparseCounts& message) {
-  Integer previous_index = 0;
+void write_counts(const SparseCounts& counts, stored::SparseCounts& message) {
+  uint32_t previous_index = 0;
   for (const auto& [index, count] : counts.get_entries()) {
     message.add_index_steps(index - std::exchange(previous_index, index));
     message.add_counts(count);
   }
 }
 
-template <typename Integer = uint32_t>
-BasicSparseCounts<Integer> read_counts(const stored::SparseCounts& message) {
+SparseCounts read_counts(const stored::SparseCounts& message) {
   if (message.index_steps_size() != message.counts_size())
     throw CorruptDataError("count columns differ in length");
-  BasicSparseCounts<Integer> counts;
-  Integer index = 0;
+  SparseCounts counts;
+  uint32_t index = 0;
   for (int row = 0; row < message.counts_size(); ++row) {
     index += message.index_steps(row);
     counts.add_count(index, message.counts(row));
@@ -103,8 +101,6 @@ void write_summary(const TickSummary& summary, stored::TickSummary& message) {
   write_counts(summary.tally.exit_counts, *message.mutable_exit_counts());
   write_counts(summary.tally.door_counts, *message.mutable_door_counts());
   write_counts(summary.tally.cohort_removal_counts, *message.mutable_cohort_removal_counts());
-  if (!summary.tally.keyed_counts.get_entries().empty())
-    write_counts(summary.tally.keyed_counts, *message.mutable_keyed_counts());
   message.set_candidate_count(summary.candidate_count);
   message.set_ghost_count(summary.ghost_count);
   message.set_ghost_bytes(summary.ghost_bytes);
@@ -132,8 +128,7 @@ TickSummary read_summary(const stored::TickSummary& message) {
                     message.active_count(), message.trapped_count(), message.neighbor_count(),
                     read_counts(message.exit_counts()), read_counts(message.door_counts()),
                     read_counts(message.cohort_removal_counts()), message.advancing_count(),
-                    read_position_sum(message.position_sum()), message.trapped_spawn_point_count(),
-                    read_counts<uint64_t>(message.keyed_counts())},
+                    read_position_sum(message.position_sum()), message.trapped_spawn_point_count()},
           .candidate_count = message.candidate_count(),
           .ghost_count = message.ghost_count(),
           .ghost_bytes = message.ghost_bytes(),

@@ -44,12 +44,7 @@ class RoadValidator {
     for (uint32_t junction = 0; junction < roads_.junctions.size(); ++junction) validate_junction(junction);
     for (uint32_t turn = 0; turn < roads_.turns.size(); ++turn) validate_turn(turn);
     validate_rings();
-    validate_flows(roads_);
-    for (uint32_t network = 0; network < roads_.networks.size(); ++network) validate_extent(network);
-    THRONG_REQUIRE(roads_.contraflow_flows.size() ==
-                   (std::max<size_t>(roads_.networks.size(), 1) - 1) * roads_.flows.size());
-    for (uint32_t network = 1; network < roads_.networks.size(); ++network)
-      THRONG_REQUIRE(roads_.networks[network].flows.first == (network - 1) * roads_.flows.size());
+    validate_flows();
     validate_crossings();
   }
 
@@ -238,92 +233,35 @@ class RoadValidator {
     }
   }
 
-  void validate_flows(const RoadNetwork& roads) const {
+  void validate_flows() const {
     const size_t exit_count = world_.get_closables().exit_count;
-    for (const Arrival& arrival : roads.arrivals) {
-      THRONG_REQUIRE(arrival.street < roads.streets.size() && is_condition(arrival.closables));
-      THRONG_REQUIRE(arrival.offset_mm > 0 && arrival.offset_mm <= roads.streets[arrival.street].length_mm);
+    for (const Arrival& arrival : roads_.arrivals) {
+      THRONG_REQUIRE(arrival.street < roads_.streets.size() && is_condition(arrival.closables));
+      THRONG_REQUIRE(arrival.offset_mm > 0 && arrival.offset_mm <= roads_.streets[arrival.street].length_mm);
       THRONG_REQUIRE(is_optional_index(arrival.exit, exit_count));
     }
-    for (uint32_t index = 0; index < roads.destinations.size(); ++index) {
-      const Destination& destination = roads.destinations[index];
-      THRONG_REQUIRE(is_slice_of(destination.arrivals, roads.arrivals));
-      THRONG_REQUIRE(std::ranges::is_sorted(roads.get_arrivals(index), {}, &Arrival::street));
+    for (uint32_t index = 0; index < roads_.destinations.size(); ++index) {
+      const Destination& destination = roads_.destinations[index];
+      THRONG_REQUIRE(is_slice_of(destination.arrivals, roads_.arrivals));
+      THRONG_REQUIRE(std::ranges::is_sorted(roads_.get_arrivals(index), {}, &Arrival::street));
       THRONG_REQUIRE(is_optional_index(destination.exit, exit_count) &&
                      is_optional_index(destination.fallback, index));
     }
     const Population& population = world_.get_population();
-    THRONG_REQUIRE(population.first_vehicle_cohort + roads.flows.size() >= population.cohorts.size());
-    for (const VehicleFlow& flow : roads.flows) {
+    THRONG_REQUIRE(population.first_vehicle_cohort + roads_.flows.size() == population.cohorts.size());
+    for (const VehicleFlow& flow : roads_.flows) {
       THRONG_REQUIRE(world_.get_header().bounds.contains(flow.position));
-      THRONG_REQUIRE(
-          flow.destination < roads.destinations.size() &&
-          (roads.destinations[flow.destination].arrivals.count > 0 || roads.selected_network != 0));
+      THRONG_REQUIRE(flow.destination < roads_.destinations.size() &&
+                     roads_.destinations[flow.destination].arrivals.count > 0);
       THRONG_REQUIRE(flow.vehicle_length_mm >= 2 * kVehicleHalfLengthMm &&
                      flow.vehicle_length_mm <= kMaxVehicleLengthMm);
-      THRONG_REQUIRE(is_slice_of(flow.origins, roads.origins) && flow.origins.count <= kMaxOriginCount);
+      THRONG_REQUIRE(is_slice_of(flow.origins, roads_.origins) && flow.origins.count > 0 &&
+                     flow.origins.count <= kMaxOriginCount);
     }
-    for (const VehicleOrigin& origin : roads.origins) {
-      THRONG_REQUIRE(origin.street < roads.streets.size() && is_condition(origin.closables));
+    for (const VehicleOrigin& origin : roads_.origins) {
+      THRONG_REQUIRE(origin.street < roads_.streets.size() && is_condition(origin.closables));
       THRONG_REQUIRE(origin.offset_mm >= 0 &&
-                     origin.offset_mm <= roads.streets[origin.street].length_mm - 2 * kVehicleHalfLengthMm);
-    }
-  }
-
-  void validate_extent(uint32_t index) const {
-    const NetworkExtent& network = roads_.networks[index];
-    THRONG_REQUIRE(is_slice_of(network.lanes, roads_.lanes) && is_slice_of(network.turns, roads_.turns));
-    THRONG_REQUIRE(is_slice_of(network.streets, roads_.streets) &&
-                   is_slice_of(network.closables, roads_.closables));
-    for (const Turn& turn : network.turns.select_from(roads_.turns))
-      THRONG_REQUIRE(network.lanes.contains(turn.to_lane));
-    for (const Lane& lane : network.lanes.select_from(roads_.lanes)) {
-      THRONG_REQUIRE(std::ranges::all_of(lane.turns.list_indices(),
-                                         [&](uint32_t turn) { return network.turns.contains(turn); }));
-      const uint32_t opposite = roads_.streets[lane.street].opposite;
-      THRONG_REQUIRE(opposite == kNoIndex || network.lanes.contains(roads_.streets[opposite].lanes.first));
-    }
-    THRONG_REQUIRE(index == 0 ? network.parent == kNoIndex : network.parent < index);
-    if (index > 0) {
-      THRONG_REQUIRE(is_slice_of(network.flows, roads_.contraflow_flows) &&
-                     network.flows.count == roads_.flows.size() &&
-                     is_slice_of(network.destinations, roads_.contraflow_destinations));
-      validate_flows(roads_.select_network(index));
-      validate_transfers(network, roads_.networks[network.parent]);
-    }
-    for (const VehicleFlow& flow : roads_.select_network(index).flows) {
-      for (const VehicleOrigin& origin : roads_.get_origins(flow))
-        THRONG_REQUIRE(network.lanes.contains(roads_.streets[origin.street].lanes.first));
-    }
-  }
-
-  void validate_transfers(const NetworkExtent& network, const NetworkExtent& parent) const {
-    THRONG_REQUIRE(is_slice_of({network.first_lane_transfer, parent.lanes.count}, roads_.lane_transfers) &&
-                   is_slice_of({network.first_turn_transfer, parent.turns.count}, roads_.turn_transfers));
-    const auto get_transfer = [&](uint32_t lane) {
-      return roads_.lane_transfers[network.first_lane_transfer + lane - parent.lanes.first];
-    };
-    for (const uint32_t lane : parent.lanes.list_indices()) {
-      const auto [same_lane, first_site] = get_transfer(lane);
-      const int32_t length_mm = roads_.lanes[lane].length_mm;
-      if (same_lane != kNoIndex) {
-        THRONG_REQUIRE(network.lanes.contains(same_lane) && roads_.lanes[same_lane].length_mm == length_mm);
-        continue;
-      }
-      const RoadSlice sites = {first_site, static_cast<uint32_t>(length_mm / kTransferSiteSpacingMm + 1)};
-      THRONG_REQUIRE(is_slice_of(sites, roads_.transfer_sites));
-      for (const TransferSite& site : sites.select_from(roads_.transfer_sites))
-        THRONG_REQUIRE(network.lanes.contains(site.lane) &&
-                       std::abs(int64_t{site.shift_mm}) <= kMaxPathLengthMm);
-    }
-    for (const uint32_t index : parent.turns.list_indices()) {
-      const uint32_t same_turn =
-          roads_.turn_transfers[network.first_turn_transfer + index - parent.turns.first];
-      if (same_turn == kNoIndex) continue;
-      const Turn& turn = roads_.turns[index];
-      THRONG_REQUIRE(network.turns.contains(same_turn) && parent.lanes.contains(turn.from_lane));
-      THRONG_REQUIRE(roads_.turns[same_turn].from_lane == get_transfer(turn.from_lane).same_lane &&
-                     roads_.turns[same_turn].to_lane == get_transfer(turn.to_lane).same_lane);
+                     origin.offset_mm <= roads_.streets[origin.street].length_mm - 2 * kVehicleHalfLengthMm);
     }
   }
 
@@ -333,9 +271,7 @@ class RoadValidator {
       THRONG_REQUIRE(is_range(section.first_axis, section.axis_count, narrow.axes.size()));
     for (const NarrowSpan& span : narrow.spans)
       THRONG_REQUIRE(span.segment < roads_.segments.size() && span.section < narrow.sections.size());
-    for (const RoadFootprint::Scope scope :
-         {RoadFootprint::Scope::kAllNetworks, RoadFootprint::Scope::kFirstNetwork})
-      THRONG_REQUIRE(RoadFootprint(world_.get_file(), scope).has_valid_indices());
+    THRONG_REQUIRE(RoadFootprint(world_.get_file()).has_valid_indices());
   }
 
   const World& world_;

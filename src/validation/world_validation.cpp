@@ -2,10 +2,6 @@
 
 #include "routing/route_graph.h"
 #include "routing/sidewalk_graph.h"
-#include "validation/carrier_validation.h"
-#include "validation/hazard_validation.h"
-#include "validation/household_validation.h"
-#include "validation/measurement_validation.h"
 #include "validation/requirements.h"
 #include "validation/road_validation.h"
 #include "world/barriers.h"
@@ -38,11 +34,7 @@ class WorldValidator {
     validate_patches();
     validate_route_graph();
     THRONG_REQUIRE(SidewalkGraph(file_).has_valid_indices(mesh_));
-    const size_t closable_count = validate_hazards(world_, closable_count_);
-    THRONG_REQUIRE(graph_.patch_hazards.empty() || graph_.patch_hazards.size() == graph_.patches.size());
-    validate_roads(world_, closable_count);
-    validate_measurements(world_);
-    validate_households(world_);
+    validate_roads(world_, closable_count_);
   }
 
  private:
@@ -131,15 +123,7 @@ class WorldValidator {
 
   void validate_token_counters() const {
     const TokenCounters tokens(file_);
-    for (const Train& train : tokens.trains) {
-      THRONG_REQUIRE(train.exit < closables_.exit_count && train.startable < world_.get_start_ticks().size());
-      THRONG_REQUIRE(train.dwell_ticks > 0 && train.dwell_ticks <= train.headway_ticks);
-    }
-    for (const Cohort& cohort : population_.cohorts)
-      THRONG_REQUIRE(cohort.train == kNoIndex ||
-                     (cohort.train < tokens.trains.size() && cohort.per_arrival > 0));
     for (const TokenBucket& bucket : tokens.buckets) {
-      THRONG_REQUIRE(is_optional_index(bucket.train, tokens.trains.size()));
       THRONG_REQUIRE(is_optional_index(bucket.exit, closables_.exit_count));
       THRONG_REQUIRE(bucket.flow >= 0 && bucket.opening_width_mm >= 0 &&
                      bucket.color < DoorSegment::kColorCount);
@@ -171,15 +155,6 @@ class WorldValidator {
         [=](int32_t value) { return value > 0 && std::cmp_less_equal(value, max_value); });
   }
 
-  bool is_valid_table(const QuantileTable& table) const {
-    const uint64_t end = uint64_t{table.first} + table.interval_count + 1;
-    if (table.has_probabilities == 0) return end <= population_.quantiles.size();
-    if (table.interval_count == 0 || !is_range(end, table.interval_count, population_.quantiles.size()))
-      return false;
-    const auto probabilities = population_.quantiles.subspan(end, table.interval_count);
-    return probabilities[0] == 0 && std::ranges::is_sorted(probabilities);
-  }
-
   void validate_cohorts() const {
     const size_t exit_set_count = population_.exit_set_offsets.size() - 1;
     THRONG_REQUIRE(
@@ -187,54 +162,42 @@ class WorldValidator {
     THRONG_REQUIRE(exit_set_count > 0 && are_indices(population_.exit_set_members, closables_.exit_count));
     for (const Via& via : population_.vias) THRONG_REQUIRE(via.zone < header_.zone_count);
     THRONG_REQUIRE(std::ranges::is_sorted(population_.cohorts, {}, &Cohort::kind));
-    uint64_t id_count = population_.cohorts.empty() ? 0 : population_.cohorts[0].first_id;
+    uint64_t agent_count = 0;
     for (const Cohort& cohort : population_.cohorts) {
-      THRONG_REQUIRE(cohort.kind <= Cohort::Kind::kVehicleFlow && cohort.first_id == id_count);
-      THRONG_REQUIRE(cohort.is_households == 0 || is_valid_table(cohort.departure_ticks));
-      if (cohort.is_households == 0) {
-        id_count += cohort.count;
-        THRONG_REQUIRE(cohort.kept_count <= cohort.count);
-        THRONG_REQUIRE(cohort.kept_count == 0 ||
-                       is_range(cohort.get_agent_id(0), cohort.kept_count, population_.id_count));
-        THRONG_REQUIRE(cohort.kept_count == cohort.count ||
-                       is_range(cohort.get_agent_id(cohort.kept_count), cohort.count - cohort.kept_count,
-                                population_.id_count));
-      }
+      THRONG_REQUIRE(cohort.kind <= Cohort::Kind::kVehicleFlow && cohort.first_id == agent_count);
+      agent_count += cohort.count;
       THRONG_REQUIRE(is_range(cohort.first_via, cohort.via_count, population_.vias.size()));
-      THRONG_REQUIRE(cohort.exit_set < exit_set_count && cohort.fallback_exit_set < exit_set_count);
+      THRONG_REQUIRE(cohort.exit_set < exit_set_count);
       if (cohort.kind == Cohort::Kind::kVehicleFlow) continue;
       THRONG_REQUIRE(cohort.level < header_.level_count);
       for (const QuantileTable& table :
            {cohort.speed_mm_per_s, cohort.radius_mm, cohort.start_delay_ticks, cohort.departure_ticks})
-        THRONG_REQUIRE(is_valid_table(table));
+        THRONG_REQUIRE(uint64_t{table.first} + table.interval_count < population_.quantiles.size());
       THRONG_REQUIRE(has_positive_quantiles(cohort.speed_mm_per_s, kMaxWalkingSpeedMmPerS));
       THRONG_REQUIRE(has_positive_quantiles(cohort.radius_mm, kMaxBodyRadiusMm));
       THRONG_REQUIRE(cohort.max_radius_mm <= kMaxBodyRadiusMm);
     }
-    THRONG_REQUIRE(std::max<uint64_t>(id_count, population_.id_count) + population_.spawn_points.size() <=
-                   kFirstOriginId);
+    THRONG_REQUIRE(agent_count + population_.spawn_points.size() <= kFirstOriginId);
     THRONG_REQUIRE(population_.spawn_points.size() <=
                    get_class_info(EntityClass::kExitCounter).first_id - kFirstOriginId);
   }
 
   void validate_placement() const {
-    THRONG_REQUIRE(std::ssize(population_.origin_rows) >=
+    THRONG_REQUIRE(std::ssize(population_.origin_rows) ==
                    std::ranges::count(population_.cohorts, Cohort::Kind::kSource, &Cohort::kind));
     for (const SpawnPoint& point : population_.spawn_points) {
       THRONG_REQUIRE(point.cell < mesh_.cells.size() && point.cohort < population_.first_vehicle_cohort);
       THRONG_REQUIRE(!point.is_origin() || (point.row < population_.origin_rows.size() &&
-                                            population_.origin_rows[point.row].household_count > 0 &&
-                                            population_.origin_rows[point.row].person_count > 0));
+                                            population_.origin_rows[point.row].household_count > 0));
       THRONG_REQUIRE(point.period > 0 && point.index_stride > 0);
-      const Cohort& cohort = population_.cohorts[point.cohort];
-      THRONG_REQUIRE(cohort.is_households != 0 || point.first_index < cohort.count);
+      THRONG_REQUIRE(point.first_index < population_.cohorts[point.cohort].count);
     }
     const auto runs = file_.get_section<PlacementRun>(kPlacementRunsSection);
     for (const PlacementRun& run : runs) {
       THRONG_REQUIRE(run.cohort < population_.first_vehicle_cohort);
       THRONG_REQUIRE(run.total_count <= kMaxRunAgentCount &&
                      is_range(run.first_rank, run.count, run.total_count));
-      THRONG_REQUIRE(is_range(run.first_id, run.count, population_.id_count));
+      THRONG_REQUIRE(is_range(run.first_id, run.count, population_.agent_count));
     }
     size_t item_count = 0;
     for (const PlacementBlock& block : file_.get_section<PlacementBlock>(kPlacementBlocksSection)) {
@@ -332,15 +295,13 @@ class WorldValidator {
   const RouteGraph graph_ = read_route_graph(file_);
   const size_t area_count_ = size_t{closables_.exit_count} + header_.zone_count;
   const size_t closable_count_ = size_t{closables_.exit_count} + closables_.door_count +
-                                 closables_.connector_count + closables_.road_count +
-                                 closables_.carrier_service_count;
+                                 closables_.connector_count + closables_.road_count;
 };
 
 }  // namespace
 
 void validate_world(const World& world) {
   WorldValidator(world).validate_sections();
-  validate_carriers(world);
 }
 
 }  // namespace throng

@@ -15,14 +15,6 @@ std::vector<uint32_t> ClosureState::list_closed() const {
   return closables;
 }
 
-ClosureState ClosureState::get_intersection(const ClosureState& other) const {
-  ClosureState result;
-  for (size_t index = 0; index < std::min(words_.size(), other.words_.size()); ++index)
-    result.words_.push_back(words_[index] & other.words_[index]);
-  while (!result.words_.empty() && result.words_.back() == 0) result.words_.pop_back();
-  return result;
-}
-
 void ClosureState::set_closed(uint32_t closable, bool is_closed) {
   if (closable / 64 >= words_.size()) words_.resize(closable / 64 + 1);
   const uint64_t bit = uint64_t{1} << (closable % 64);

@@ -8,21 +8,17 @@
 
 namespace throng {
 
-/// Numbers the closables: exits, then doors, connectors, roads, lifts and shuttles, each in file order.
+/// Numbers the closables: exits, then doors, connectors and roads, each in file order.
 struct ClosableLayout {
   uint32_t exit_count = 0;
   uint32_t door_count = 0;
   uint32_t connector_count = 0;
   uint32_t road_count = 0;
-  /// Lifts and shuttles.
-  uint32_t carrier_service_count = 0;
 
   uint32_t get_exit_closable(uint32_t exit) const { return exit; }
   uint32_t get_door_closable(uint32_t door) const { return exit_count + door; }
   uint32_t get_connector_closable(uint32_t connector) const { return exit_count + door_count + connector; }
   uint32_t get_road_closable(uint32_t road) const { return exit_count + door_count + connector_count + road; }
-  uint32_t get_carrier_closable(uint32_t service) const { return get_road_closable(road_count) + service; }
-  uint32_t count_closables() const { return get_carrier_closable(carrier_service_count); }
 };
 
 /// The set of closed closables.
@@ -34,8 +30,6 @@ class ClosureState {
 
   /// Ascending.
   std::vector<uint32_t> list_closed() const;
-
-  ClosureState get_intersection(const ClosureState& other) const;
 
   void set_closed(uint32_t closable, bool is_closed);
 

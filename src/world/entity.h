@@ -20,13 +20,6 @@ struct Entity {
   static constexpr uint8_t kTrappedFlag = 0x08;
   /// The `stage` of a vehicle that is on no lane. No earlier release stored this value for a vehicle.
   static constexpr uint8_t kParkedStage = 3;
-  /// A person in a bus or a lift has the kind of a vehicle, since it has no body and moves with traffic, and
-  /// at least this `stage`. No earlier release stored that either.
-  static constexpr uint8_t kPassengerStage = 8;
-  /// Buses and cabins are no agents. They have the kind kVehicleSpawnPoint, and kCarrierIdCount IDs each.
-  static constexpr EntityId kCarrierIdCount = 1 << 23;
-  static constexpr EntityId kFirstBusId = 0xFE000000;
-  static constexpr EntityId kFirstCabinId = kFirstBusId + kCarrierIdCount;
 
   EntityId id = 0;
   Point3 position;
@@ -56,13 +49,7 @@ struct Entity {
   bool is_agent() const { return get_kind() <= EntityKind::kVehicle; }
   bool is_wide() const { return (flags & kWideFlag) != 0; }
   bool is_trapped() const { return (flags & kTrappedFlag) != 0; }
-  bool is_passenger() const { return get_kind() == EntityKind::kVehicle && stage >= kPassengerStage; }
-  bool is_bus() const { return id - kFirstBusId < kCarrierIdCount; }
-  bool is_carrier() const { return id - kFirstBusId < 2 * kCarrierIdCount; }
-  bool is_car() const { return get_kind() == EntityKind::kVehicle && stage < kPassengerStage; }
-  /// Whether the rules of vehicles move it.
-  bool is_road_vehicle() const { return is_car() || is_bus(); }
-  bool is_parked() const { return stage >= kParkedStage && is_road_vehicle(); }
+  bool is_parked() const { return get_kind() == EntityKind::kVehicle && stage >= kParkedStage; }
 };
 
 static_assert(sizeof(Entity) == 40 && std::has_unique_object_representations_v<Entity>);

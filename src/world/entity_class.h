@@ -19,13 +19,7 @@ enum class EntityClass : uint8_t {
   kExitCounter,
   kFlowCounter,
   kVehicleSpawnPoint,
-  kCarOrigin,
   kSignal,
-  kCarrierStop,
-  kBus,
-  kCabin,
-  kParkingCounter,
-  kPassenger,
 };
 
 struct EntityClassInfo {
@@ -47,15 +41,7 @@ inline constexpr std::array kEntityClasses = {
     EntityClassInfo{EntityClass::kFlowCounter, "flow counter", EntityKind::kPedestrianSpawnPoint, 0xE8000000},
     EntityClassInfo{EntityClass::kVehicleSpawnPoint, "vehicle spawn point", EntityKind::kVehicleSpawnPoint,
                     0xF0000000},
-    EntityClassInfo{EntityClass::kCarOrigin, "car origin", EntityKind::kVehicleSpawnPoint, 0xF4000000},
     EntityClassInfo{EntityClass::kSignal, "signal", EntityKind::kVehicleSpawnPoint, 0xF8000000},
-    EntityClassInfo{EntityClass::kCarrierStop, "stop", EntityKind::kVehicleSpawnPoint, 0xFD000000},
-    EntityClassInfo{EntityClass::kBus, "bus", EntityKind::kVehicleSpawnPoint, Entity::kFirstBusId},
-    EntityClassInfo{EntityClass::kCabin, "cabin", EntityKind::kVehicleSpawnPoint, Entity::kFirstCabinId},
-    EntityClassInfo{EntityClass::kParkingCounter, "parking counter", EntityKind::kVehicleSpawnPoint,
-                    0xFF000000},
-    // It has no range, since it keeps the ID of its pedestrian.
-    EntityClassInfo{EntityClass::kPassenger, "passenger", EntityKind::kVehicle, kNoIndex},
 };
 
 static_assert([] {
@@ -81,7 +67,6 @@ constexpr const EntityClassInfo& get_class_info(EntityClass entity_class) {
 }
 
 inline EntityClass get_entity_class(const Entity& entity) {
-  if (entity.is_passenger()) return EntityClass::kPassenger;
   EntityClass entity_class = EntityClass::kPedestrian;
 #pragma GCC unroll 16
   for (const EntityClassInfo& info : kEntityClasses) {

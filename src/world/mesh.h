@@ -33,8 +33,6 @@ struct Surface {
   /// The surface's cells are consecutive.
   uint32_t first_cell = 0;
   uint32_t cell_count = 0;
-
-  bool has_steps() const { return kind == Kind::kStairs || kind == Kind::kEscalator; }
 };
 
 /// A convex counter-clockwise polygon of positive area on one surface; wholly inside or outside each exit and

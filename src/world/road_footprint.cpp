@@ -29,13 +29,9 @@ inline bool intersects_capsule(const RoadFootprint::Capsule& capsule, const Box3
          extent + static_cast<float>(capsule.radius_mm + kToleranceMm);
 }
 
-std::string get_footprint_prefix(RoadFootprint::Scope scope) {
-  return scope == RoadFootprint::Scope::kAllNetworks ? "road.footprint." : "road.first_footprint.";
-}
-
 }  // namespace
 
-void RoadFootprint::add_sections(const std::vector<Capsule>& capsules, Scope scope, WorldFileWriter& writer) {
+void RoadFootprint::add_sections(const std::vector<Capsule>& capsules, WorldFileWriter& writer) {
   Grid grid;
   std::vector<Box3> boxes;
   for (const Capsule& capsule : capsules)
@@ -65,25 +61,19 @@ void RoadFootprint::add_sections(const std::vector<Capsule>& capsules, Scope sco
     members.push_back(capsule);
   }
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  const std::string prefix = get_footprint_prefix(scope);
-  writer.add_section(prefix + "grid", std::vector{grid});
-  writer.add_section(prefix + "capsules", capsules);
-  writer.add_section(prefix + "boxes", boxes);
-  writer.add_section(prefix + "offsets", offsets);
-  writer.add_section(prefix + "members", members);
+  writer.add_section("road.footprint.grid", std::vector{grid});
+  writer.add_section("road.footprint.capsules", capsules);
+  writer.add_section("road.footprint.boxes", boxes);
+  writer.add_section("road.footprint.offsets", offsets);
+  writer.add_section("road.footprint.members", members);
 }
 
-RoadFootprint::RoadFootprint(const WorldFile& file, Scope scope)
-    : RoadFootprint(file, get_footprint_prefix(file.has_section(get_footprint_prefix(scope) + "grid")
-                                                   ? scope
-                                                   : Scope::kAllNetworks)) {}
-
-RoadFootprint::RoadFootprint(const WorldFile& file, const std::string& section_prefix)
-    : grid_(ByteReader(file.get_section_bytes(section_prefix + "grid")).read_value<Grid>()),
-      capsules_(file.get_section<Capsule>(section_prefix + "capsules")),
-      boxes_(file.get_section<Box3>(section_prefix + "boxes")),
-      offsets_(file.get_section<uint32_t>(section_prefix + "offsets")),
-      members_(file.get_section<uint32_t>(section_prefix + "members")) {}
+RoadFootprint::RoadFootprint(const WorldFile& file)
+    : grid_(ByteReader(file.get_section_bytes("road.footprint.grid")).read_value<Grid>()),
+      capsules_(file.get_section<Capsule>("road.footprint.capsules")),
+      boxes_(file.get_section<Box3>("road.footprint.boxes")),
+      offsets_(file.get_section<uint32_t>("road.footprint.offsets")),
+      members_(file.get_section<uint32_t>("road.footprint.members")) {}
 
 bool RoadFootprint::has_valid_indices() const {
   const auto is_extent = [](int64_t min, int64_t max) { return min <= max && max - min < INT32_MAX; };

@@ -19,18 +19,10 @@ class RoadFootprint {
     int32_t radius_mm = 0;
   };
 
-  /// The rules depend on the footprint, so until a contraflow they use that of road network 0 alone.
-  enum class Scope : uint8_t { kAllNetworks, kFirstNetwork };
+  /// `capsules` may be empty.
+  static void add_sections(const std::vector<Capsule>& capsules, WorldFileWriter& writer);
 
-  /// `capsules` may be empty. A world without contraflow needs only kAllNetworks.
-  static void add_sections(const std::vector<Capsule>& capsules, Scope scope, WorldFileWriter& writer);
-
-  /// The scope of the rules while a run uses `network`.
-  static Scope get_scope(uint32_t network) {
-    return network == 0 ? Scope::kFirstNetwork : Scope::kAllNetworks;
-  }
-
-  explicit RoadFootprint(const WorldFile& file, Scope scope = Scope::kAllNetworks);
+  explicit RoadFootprint(const WorldFile& file);
 
   /// Whether the grid and the indices fit their sections, and no length is negative.
   bool has_valid_indices() const;
@@ -52,8 +44,6 @@ class RoadFootprint {
   std::vector<Box3> list_boxes(const Box3& box) const;
 
  private:
-  RoadFootprint(const WorldFile& file, const std::string& section_prefix);
-
   struct Grid {
     Box3 bounds = kEmptyBox;
     int32_t cell_bits = 14;

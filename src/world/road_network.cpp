@@ -4,35 +4,6 @@
 
 namespace throng {
 
-RoadNetwork RoadNetwork::select_network(uint32_t network_index) const {
-  RoadNetwork selected = *this;
-  if (network_index == 0) return selected;
-  selected.selected_network = network_index;
-  selected.flows = networks[network_index].flows.select_from(contraflow_flows);
-  selected.destinations = networks[network_index].destinations.select_from(contraflow_destinations);
-  return selected;
-}
-
-std::vector<VehicleFlow> RoadNetwork::list_all_flows() const {
-  std::vector<VehicleFlow> all_flows(flows.begin(), flows.end());
-  all_flows.insert(all_flows.end(), contraflow_flows.begin(), contraflow_flows.end());
-  return all_flows;
-}
-
-ClosureState RoadNetwork::collect_own_closables() const {
-  ClosureState own;
-  const auto add_closables = [&](std::span<const uint32_t> members) {
-    for (const uint32_t closable : members) own.set_closed(closable, true);
-  };
-  add_closables(networks.empty() ? closables : networks[selected_network].closables.select_from(closables));
-  for (const Street& street : get_own_streets().select_from(streets)) {
-    for (const StopLine& line : get_stop_lines(street)) own.set_closed(line.closable, true);
-    for (const Movement& movement : street.movements.select_from(movements))
-      add_closables(movement.closables.direct.select_from(closables));
-  }
-  return own;
-}
-
 bool RoadNetwork::is_open(const JunctionDetour& detour, const ClosureState& closures) const {
   if (!are_open(detour.closables, closures)) return false;
   std::vector<bool> is_reached(size_t{2} * detour.arcs.count);

@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <ranges>
 #include <span>
-#include <vector>
 
 #include "base/types.h"
 #include "world/closures.h"
@@ -242,8 +241,6 @@ struct Arrival {
   uint32_t exit = kNoIndex;
   /// Its exit, and the roads and doors between `offset_mm` and the target.
   ClosableCondition closables;
-  /// The `parking` of its exit, or 0. A vehicle then stops before it, until the exit's counter admits it.
-  uint32_t parking_count = 0;
 };
 
 struct Destination {
@@ -272,58 +269,6 @@ struct VehicleFlow {
   RoadSlice origins;
   uint32_t destination = 0;
   int32_t vehicle_length_mm = 2 * kVehicleHalfLengthMm;
-};
-
-/// RoadPiece::begin of the end of a movement.
-inline constexpr int32_t kMovementPieceScale = 1 << 16;
-
-/// A part of a street or of a movement that lies on one of the scenario's roads. No rule reads it.
-struct RoadPiece {
-  /// On a street, an offset in millimetres. On a movement, a share of kMovementPieceScale.
-  int32_t begin = 0;
-  /// 2 * the index of the road, plus 1 against the direction of its line.
-  uint32_t directed_road = 0;
-  /// The speed limit.
-  int32_t max_step_mm = 1;
-};
-
-/// One of the complete road networks in the arrays. Network 0 has the roads as drawn, and each other one has
-/// contraflow. No movement leads from one to another, and a run uses one at a time.
-struct NetworkExtent {
-  /// The network from which vehicles move to it; kNoIndex for network 0.
-  uint32_t parent = kNoIndex;
-  RoadSlice streets;
-  RoadSlice lanes;
-  RoadSlice turns;
-  /// In RoadNetwork::closables, without those that hazards add to its movements.
-  RoadSlice closables;
-  /// Not for network 0: in RoadNetwork::contraflow_flows and RoadNetwork::contraflow_destinations.
-  RoadSlice flows;
-  RoadSlice destinations;
-  /// In RoadNetwork::lane_transfers and RoadNetwork::turn_transfers, followed by one for each further lane
-  /// and turn of the parent.
-  uint32_t first_lane_transfer = 0;
-  uint32_t first_turn_transfer = 0;
-};
-
-/// Where the vehicles of a lane of a parent network go.
-struct LaneTransfer {
-  /// The lane with the same path, or kNoIndex.
-  uint32_t same_lane = kNoIndex;
-  /// Otherwise in RoadNetwork::transfer_sites: the site of offset 0, followed by that of each multiple of
-  /// kTransferSiteSpacingMm up to the lane's length.
-  uint32_t first_site = 0;
-};
-
-inline constexpr int32_t kTransferSiteSpacingMm = 2000;
-
-/// The lane of a network that is nearest to a vehicle on a lane of its parent.
-struct TransferSite {
-  uint32_t lane = 0;
-  /// Added to the vehicle's offset.
-  int32_t shift_mm = 0;
-  /// Nonzero if both lanes coincide there, and have the same direction.
-  uint32_t is_drivable = 0;
 };
 
 /// The result of compute_road_header (road_ranges.h).
@@ -373,23 +318,9 @@ struct RoadSections {
   Array<JunctionArc> junction_arcs;
   Array<JunctionDetour> detours;
   Array<Arrival> arrivals;
-  /// This and `flows` are those of one network.
   Array<Destination> destinations;
   Array<VehicleOrigin> origins;
-  /// These six are empty without contraflow.
-  Array<NetworkExtent> networks;
-  Array<VehicleFlow> contraflow_flows;
-  Array<Destination> contraflow_destinations;
-  Array<LaneTransfer> lane_transfers;
-  Array<TransferSite> transfer_sites;
-  /// The turn with the same path and lanes, or kNoIndex.
-  Array<uint32_t> turn_transfers;
-
   Array<VehicleFlow> flows;
-  Array<RoadPiece> pieces;
-  /// By street and by movement: their `pieces`, ascending and not empty.
-  Array<RoadSlice> street_pieces;
-  Array<RoadSlice> movement_pieces;
 };
 
 /// Calls `visit(section name, array...)` for each array, with that member of each of `sections`.
@@ -418,17 +349,8 @@ void visit_road_sections(Visitor&& visit, Sections&... sections) {
   visit("road.detours", sections.detours...);
   visit("road.arrivals", sections.arrivals...);
   visit("road.destinations", sections.destinations...);
-  visit("road.networks", sections.networks...);
-  visit("road.contraflow_flows", sections.contraflow_flows...);
-  visit("road.contraflow_destinations", sections.contraflow_destinations...);
-  visit("road.lane_transfers", sections.lane_transfers...);
-  visit("road.transfer_sites", sections.transfer_sites...);
-  visit("road.turn_transfers", sections.turn_transfers...);
   visit("road.origins", sections.origins...);
   visit("road.flows", sections.flows...);
-  visit("road.pieces", sections.pieces...);
-  visit("road.street_pieces", sections.street_pieces...);
-  visit("road.movement_pieces", sections.movement_pieces...);
 }
 
 template <typename T>
@@ -437,23 +359,6 @@ using RoadArrayView = std::span<const T>;
 /// Views of the road sections, which are empty in a world without vehicles.
 struct RoadNetwork : RoadSections<RoadArrayView> {
   RoadHeader header;
-  /// The one of `networks` that `flows` and `destinations` belong to.
-  uint32_t selected_network = 0;
-
-  /// This view, which is of network 0, with the flows and destinations of network `network_index`.
-  RoadNetwork select_network(uint32_t network_index) const;
-
-  /// For a view of network 0: the flows of all networks.
-  std::vector<VehicleFlow> list_all_flows() const;
-
-  /// Those of the selected network.
-  RoadSlice get_own_streets() const {
-    return networks.empty() ? RoadSlice{0, static_cast<uint32_t>(streets.size())}
-                            : networks[selected_network].streets;
-  }
-
-  /// The closables that concern the selected network, as if they were closed.
-  ClosureState collect_own_closables() const;
 
   LanePath get_path(const Lane& lane) const { return lane.segments.select_from(segments); }
   LanePath get_path(const Turn& turn) const { return turn.segments.select_from(segments); }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <utility>
 
 #include "spatial/box_tree.h"
 #include "world/crossing_parameters.h"
@@ -29,6 +28,14 @@ Box3 compute_path_box(LanePath path, int32_t begin_mm = 0, int32_t end_mm = INT3
   return box;
 }
 
+Box3 compute_street_box(const RoadNetwork& network, const Street& street, int32_t begin_mm = 0,
+                        int32_t end_mm = INT32_MAX) {
+  Box3 box = kEmptyBox;
+  for (const Lane& lane : street.lanes.select_from(network.lanes))
+    box = box.get_union(compute_path_box(network.get_path(lane), begin_mm, end_mm));
+  return box;
+}
+
 int32_t get_horizontal_side_mm(const Box3& box) {
   return std::max(box.max.x - box.min.x, box.max.y - box.min.y);
 }
@@ -41,10 +48,8 @@ Point3 compute_max_offset(const Box3& first, const Box3& second) {
   return {compute_axis(&Point3::x), compute_axis(&Point3::y), compute_axis(&Point3::z)};
 }
 
-/// The points from which a path of at most `range_mm` leads to the end of `last_street`, without those of
-/// that street beyond `end_mm`.
-Box3 compute_approach_box(const RoadNetwork& network, uint32_t last_street, int32_t range_mm,
-                          int32_t end_mm = INT32_MAX) {
+/// The points from which a path of at most `range_mm` leads to the end of `last_street`.
+Box3 compute_approach_box(const RoadNetwork& network, uint32_t last_street, int32_t range_mm) {
   Box3 box = kEmptyBox;
   // By street: the longest range from its end that has been pushed.
   std::map<uint32_t, int32_t> ranges_mm;
@@ -53,8 +58,7 @@ Box3 compute_approach_box(const RoadNetwork& network, uint32_t last_street, int3
     const auto [index, rest_mm] = pending.back();
     pending.pop_back();
     const Street& street = network.streets[index];
-    box = box.get_union(
-        compute_street_box(network, street, street.length_mm - rest_mm, std::exchange(end_mm, INT32_MAX)));
+    box = box.get_union(compute_street_box(network, street, street.length_mm - rest_mm));
     if (rest_mm < street.length_mm) continue;
     for (const uint32_t movement : network.get_incoming_movements(street)) {
       const uint32_t from_street = network.movements[movement].from_street;
@@ -175,7 +179,7 @@ std::vector<VehicleReadZone> list_lane_read_zones(const RoadNetwork& network) {
 /// The longest side of the box of any flow's origins.
 int32_t compute_birth_distance_mm(const RoadNetwork& network) {
   int32_t distance_mm = 0;
-  for (const VehicleFlow& flow : network.list_all_flows()) {
+  for (const VehicleFlow& flow : network.flows) {
     const Box3 box = compute_origin_box(network, flow);
     distance_mm = std::max({distance_mm, get_horizontal_side_mm(box), box.max.z - box.min.z});
   }
@@ -206,13 +210,6 @@ VehicleReadZone make_crossing_zone(const Box3& box, int32_t range_mm, int32_t he
 
 }  // namespace
 
-Box3 compute_street_box(const RoadNetwork& network, const Street& street, int32_t begin_mm, int32_t end_mm) {
-  Box3 box = kEmptyBox;
-  for (const Lane& lane : street.lanes.select_from(network.lanes))
-    box = box.get_union(compute_path_box(network.get_path(lane), begin_mm, end_mm));
-  return box;
-}
-
 int32_t VehicleReadZone::compute_max_distance_mm() const {
   return std::max(range_mm, compute_max_offset(reader_box, read_box).z);
 }
@@ -225,35 +222,13 @@ Box3 VehicleReadZone::bound_reads(const Box3& box) const {
   return range_box.intersects(read_box) ? range_box.get_intersection(read_box) : kEmptyBox;
 }
 
-std::vector<ParkingEntry> list_parking_entries(const RoadNetwork& network) {
-  std::map<uint32_t, ParkingEntry> by_exit;
-  for (const Arrival& arrival : network.arrivals) {
-    if (arrival.parking_count == 0) continue;
-    const Street& street = network.streets[arrival.street];
-    const int32_t offset_mm = std::min(arrival.offset_mm, street.length_mm);
-    const LanePath path = network.get_path(network.lanes[street.lanes.first]);
-    const ParkingEntry first = {arrival.exit, arrival.parking_count,
-                                path[find_segment(path, offset_mm)].compute_point(offset_mm)};
-    Box3& box = by_exit.try_emplace(arrival.exit, first).first->second.box;
-    const int32_t range_mm = street.length_mm - offset_mm + kParkingRangeMm + kMaxVehicleLengthMm;
-    box = box.get_union(
-        compute_approach_box(network, arrival.street, range_mm, offset_mm + kMaxVehicleLengthMm));
-  }
-  std::vector<ParkingEntry> entries;
-  for (const auto& [exit, entry] : by_exit) entries.push_back(entry);
-  return entries;
-}
-
 std::vector<VehicleReadZone> list_vehicle_read_zones(const RoadNetwork& network) {
   std::vector<VehicleReadZone> zones = list_lane_read_zones(network);
-  for (const ParkingEntry& entry : list_parking_entries(network))
-    zones.push_back(
-        make_read_zone(entry.box.get_widened(kSegmentGapMm), entry.box.get_widened(kSegmentGapMm)));
   // A spawn point, and a vehicle that is parked at it, reads and is read in place of a vehicle at each
   // origin.
   std::vector<Box3> origin_boxes;
   std::vector<Box2> footprints;
-  for (const VehicleFlow& flow : network.list_all_flows())
+  for (const VehicleFlow& flow : network.flows)
     footprints.push_back(origin_boxes.emplace_back(compute_origin_box(network, flow)).get_footprint());
   const std::vector<Box2> nodes = BoxTree::build_nodes(std::move(footprints));
   const BoxTree tree(nodes, origin_boxes.size());
@@ -323,7 +298,7 @@ std::vector<VehicleReadZone> list_crossing_zones(const RoadNetwork& network,
     zones.push_back(
         make_crossing_zone(box, compute_crossing_range_mm(network, street, length_mm), height_mm));
   }
-  for (const VehicleFlow& flow : network.list_all_flows()) {
+  for (const VehicleFlow& flow : network.flows) {
     int32_t range_mm = 0;
     for (const VehicleOrigin& origin : network.get_origins(flow))
       range_mm = std::max(range_mm, zones[origin.street].range_mm);

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "spatial/plane_geometry.h"
-#include "world/trains.h"
+#include "world/gate_schedule.h"
 #include "world/world_file.h"
 
 // Each flow limit and each capacity of an exit is one token bucket. Its tokens are held by counter entities,
@@ -17,8 +17,7 @@ struct TokenBucket {
   /// The tokens that one person costs at a flow limit. At an exit with a capacity, a person costs one.
   static constexpr uint32_t kPassageCost = 1024;
 
-  /// The element of TokenCounters::trains whose door or capacity it is, or kNoIndex.
-  uint32_t train = kNoIndex;
+  GateSchedule gate;
   /// The exit whose capacity it holds; kNoIndex for a flow limit.
   uint32_t exit = kNoIndex;
   /// The flow limit in persons per second.
@@ -80,17 +79,7 @@ struct TokenCounters {
   explicit TokenCounters(const WorldFile& file)
       : buckets(file.get_section<TokenBucket>(kBucketSection)),
         counters(file.get_section<TokenCounter>(kCounterSection)),
-        links(file.get_section<uint32_t>(kLinkSection)),
-        trains(view_trains(file)) {}
-
-  /// Whether `bucket` serves applicants in the step from `tick`. The doors of a train shut one step before
-  /// its departure, because it admits a pedestrian in the step after the crossing.
-  bool is_serving(const TokenBucket& bucket, const RunDefinition& definition, Tick tick) const {
-    if (bucket.train == kNoIndex) return true;
-    const Train& train = trains[bucket.train];
-    return train.count_ticks_since_arrival(definition, tick) <
-           train.dwell_ticks - (bucket.is_flow_limit() ? 1 : 0);
-  }
+        links(file.get_section<uint32_t>(kLinkSection)) {}
 
   std::span<const uint32_t> get_neighbors(const TokenCounter& counter) const {
     return links.subspan(counter.first_neighbor, counter.neighbor_count);
@@ -109,7 +98,6 @@ struct TokenCounters {
   /// Ordered by bucket.
   std::span<const TokenCounter> counters;
   std::span<const uint32_t> links;
-  std::span<const Train> trains;
 };
 
 /// An exit with a capacity is covered by connected square tiles, each with one counter. Any two points of

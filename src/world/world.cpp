@@ -17,20 +17,10 @@ Population view_population(const WorldFile& file) {
       .exit_set_offsets = file.get_section<uint32_t>(kExitSetOffsetsSection),
       .exit_set_members = file.get_section<uint32_t>(kExitSetMembersSection),
       .spawn_points = file.get_section<SpawnPoint>(kSpawnPointsSection),
-      .origin_rows = file.get_section<HouseholdRow>(kOriginRowsSection),
-      .origin_agent_ids = file.get_optional_section<EntityId>(kOriginAgentIdsSection),
-      .car_ids = file.get_optional_section<EntityId>(kCarIdsSection),
-      .car_origins = file.get_optional_section<CarOrigin>(kCarOriginsSection),
-      .home_offsets = file.get_optional_section<uint32_t>(kHomeOffsetsSection),
-      .home_flows = file.get_optional_section<uint32_t>(kHomeFlowsSection),
+      .origin_rows = file.get_section<OriginRow>(kOriginRowsSection),
   };
   const std::span<const Cohort> cohorts = population.cohorts;
-  for (const Cohort& cohort : cohorts) population.agent_count += cohort.count;
-  if (!cohorts.empty()) population.id_count = cohorts.back().get_end_id();
-  for (const Cohort& cohort : cohorts) {
-    if (cohort.is_households == 0 && cohort.count > 0)
-      population.id_count = std::max(population.id_count, cohort.get_agent_id(cohort.count - 1) + 1);
-  }
+  if (!cohorts.empty()) population.agent_count = cohorts.back().first_id + cohorts.back().count;
   population.first_vehicle_cohort =
       std::ranges::lower_bound(cohorts, Cohort::Kind::kVehicleFlow, {}, &Cohort::kind) - cohorts.begin();
   return population;
@@ -52,15 +42,10 @@ World::World(WorldFile file)
     : file_(std::move(file)),
       header_(ByteReader(file_.get_section_bytes(kHeaderSection)).read_value<WorldHeader>()),
       mesh_(view_mesh(file_)),
-      population_(view_population(file_)),
-      carriers_(file_) {}
+      population_(view_population(file_)) {}
 
 ByteSpan World::get_catalog_bytes() const {
   return file_.get_section_bytes(kCatalogSection);
-}
-
-std::span<const Tick> World::get_start_ticks() const {
-  return file_.get_optional_section<Tick>(kStartTicksSection);
 }
 
 std::shared_ptr<const World> open_world(const std::filesystem::path& path) {
@@ -81,23 +66,18 @@ std::shared_ptr<const World> make_world(Bytes bytes) {
 
 RunDefinition make_run_definition(const World& world) {
   const std::span<const Event> events = world.get_file().get_section<Event>(kEventsSection);
-  const std::span<const Tick> start_ticks = world.get_start_ticks();
-  const auto contraflows = world.get_file().get_optional_section<ContraflowChange>(kContraflowsSection);
   return {.world_hash = hash_bytes(world.get_file().get_bytes()),
           .seed = world.get_header().seed,
           .last_tick = world.get_header().duration,
           .events = {events.begin(), events.end()},
-          .duration_ticks = world.get_header().duration,
-          .start_ticks = {start_ticks.begin(), start_ticks.end()},
-          .contraflows = {contraflows.begin(), contraflows.end()}};
+          .duration_ticks = world.get_header().duration};
 }
 
 void add_event(RunDefinition& definition, std::string_view id, const Event& added) {
   const bool is_close = added.is_close != 0;
   if (added.closable == kNoIndex) {
-    throw InputError(
-        "cannot {} '{}': the scenario has no exit, door, connector, road or shuttle with that ID",
-        is_close ? "close" : "open", id);
+    throw InputError("cannot {} '{}': the scenario has no exit, door, connector or road with that ID",
+                     is_close ? "close" : "open", id);
   }
   const auto format_event = [&](const Event& event) {
     return fmt::format("{}@{}", id, static_cast<double>(event.tick) / kTicksPerSecond);

@@ -4,7 +4,6 @@
 #include <memory>
 #include <string_view>
 
-#include "world/carriers.h"
 #include "world/catalog.h"
 #include "world/closures.h"
 #include "world/mesh.h"
@@ -26,8 +25,6 @@ struct WorldHeader {
   uint32_t min_radius_mm = 0;
   uint32_t max_radius_mm = 0;
   uint32_t max_speed_mm_per_s = 0;
-  /// A section has no padding bytes.
-  uint32_t unused = 0;
 };
 
 /// A compiled scenario: typed views of an immutable world file. Opening one reads almost none of it.
@@ -38,7 +35,6 @@ class World {
   const WorldFile& get_file() const { return file_; }
   const Mesh& get_mesh() const { return mesh_; }
   const Population& get_population() const { return population_; }
-  const Carriers& get_carriers() const { return carriers_; }
   const WorldHeader& get_header() const { return header_; }
   const ClosableLayout& get_closables() const { return header_.closables; }
 
@@ -48,15 +44,11 @@ class World {
   /// The input of parse_catalog.
   ByteSpan get_catalog_bytes() const;
 
-  /// The scenario's own RunDefinition::start_ticks. Rules must use the definition's.
-  std::span<const Tick> get_start_ticks() const;
-
  private:
   WorldFile file_;
   WorldHeader header_;
   Mesh mesh_;
   Population population_;
-  Carriers carriers_;
 };
 
 /// Maps the world file at `path` into memory.
@@ -73,7 +65,7 @@ RunDefinition make_run_definition(const World& world);
 void add_event(RunDefinition& definition, std::string_view id, const Event& added);
 
 /// Closes the object `id` from `tick` on, and drops its later `open` events.
-/// Throws InputError when `id` is not an exit, door, connector, road or shuttle.
+/// Throws InputError when `id` is not an exit, door, connector or road.
 void add_closure(RunDefinition& definition, const World& world, std::string_view id, Tick tick);
 
 /// The reverse of add_closure: opens the object, and drops its later `close` events.

@@ -62,12 +62,6 @@ class WorldFile {
     return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
   }
 
-  /// Empty when the section is absent.
-  template <typename T>
-  std::span<const T> get_optional_section(std::string_view name) const {
-    return has_section(name) ? get_section<T>(name) : std::span<const T>();
-  }
-
   ByteSpan get_section_bytes(std::string_view name) const;
 
   bool has_section(std::string_view name) const { return sections_.contains(name); }

@@ -1,4 +1,4 @@
-"""`--trace-dir`, and the tables of benchmarks/trace_report.py."""
+"""THRONG_TRACE_DIR, and the tables of benchmarks/trace_report.py."""
 
 import re
 import subprocess

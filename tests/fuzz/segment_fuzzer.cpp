@@ -25,10 +25,10 @@ void test_input(ByteSpan input) {
   for (const RecordSpan& span : store.list_spans()) {
     THRONG_CHECK(span.first_tick <= span.last_tick);
     const std::span region(&span.region, 1);
-    if (const auto payload = store.read_densities(span.generation, span.first_tick, region).at(0)) {
-      merge_record_cells({&*payload, 1});
-      merge_record_roads({&*payload, 1});
-    }
+    std::vector<DensityCell> cells;
+    if (const auto payload = store.read_densities(span.generation, span.first_tick, region).at(0))
+      decode_density(*payload, cells);
+    merge_density_cells(cells);
     decode_chain(store.read_chains(span.generation, span.last_tick, region).at(0));
   }
   for (const Record& record : decode_frame(input).records)

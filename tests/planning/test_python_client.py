@@ -69,9 +69,6 @@ def test_submit_wait_and_fork_on_a_cluster(rooms, stairs_closed, tmp_path):
         assert runs["state"].to_dict() == {parent.location: "finished", paced.location: "cancelled"}
         assert list(runs["name"]) == ["=first, run", "<script>alert(1)</script>"]
         assert runs["owner"].iloc[0] == "Zoë"
-        status = throng.get_cluster_status(cluster.url)
-        assert len(status["nodes"]) == 2
-        assert [run["state"] for run in status["runs"]] == ["finished", "cancelled"]
         assert (
             start_time <= runs["submitted"].iloc[0] <= runs["submitted"].iloc[1] <= pd.Timestamp.now(tz="UTC")
         )

@@ -37,16 +37,7 @@ def test_density_accounts_for_the_walkable_part_of_a_cell(tmp_path):
     run_throng("reference", tmp_path / "corridor.json", "--output", tmp_path / "run")
     report = json.loads(run_throng("report", tmp_path / "run", "--json"))
     assert report["hot_spots"] == [
-        {
-            "x": 3,
-            "y": 1,
-            "z": 0,
-            "near": None,
-            "location": "16 m west of the exit end",
-            "peak_density": 5,
-            "peak_time": 0,
-            "congested_time": 10,
-        }
+        {"x": 3, "y": 1, "z": 0, "near": None, "peak_density": 5, "peak_time": 0, "congested_time": 10}
     ]
     assert report["congested_person_seconds"] == 150
 
@@ -93,9 +84,9 @@ def test_large_level_has_detail_maps_around_its_densest_locations(tmp_path):
     }
     (tmp_path / "street.json").write_text(json.dumps(scenario))
     run_throng("reference", tmp_path / "street.json", "--output", tmp_path / "run")
-    assert re.findall("<h4>Detail (.*?)</h4>", run_throng("report", tmp_path / "run")) == [
-        "100 m east of the exit end",
-        "1500 m east of the exit end",
+    assert re.findall("<h4>Around (.*?)</h4>", run_throng("report", tmp_path / "run")) == [
+        "(101, 5)",
+        "(1501, 5)",
     ]
 
 
@@ -132,7 +123,7 @@ def test_comparison_with_a_run_that_was_cut_off_covers_the_same_ticks(baseline, 
 def test_map_labels_later_closures_too(rooms, tmp_path, event_count, label):
     events = [f"--{'close' if time % 2 else 'open'}=stairs@{time}" for time in range(1, event_count + 1)]
     run_throng("reference", rooms, "--ticks", 80, "--threads", 1, "--output", tmp_path / "run", *events)
-    assert f"<em>a</em>: {label}</div>" in run_throng("report", tmp_path / "run", "--html")
+    assert f">{label}</text>" in run_throng("report", tmp_path / "run", "--html")
 
 
 def test_comparison_calls_a_run_with_trapped_agents_worse(page, baseline, stairs_closed, tmp_path):
@@ -156,11 +147,9 @@ def test_comparison_says_where_and_when_congestion_is_worst(rooms, baseline, tmp
     assert 0 < location["peak_time"] < comparison["evacuation_time"]["b"]
     text = run_throng("compare", baseline, tmp_path / "run", "--text")
     assert re.search(
-        r"The worst congestion of A is near the door <b>door</b>, on the level ground: "
-        r"[\d.]+ persons/m² at [\d.]+ s",
-        text,
+        r"The worst congestion of A is [\d.]+ persons/m² at [\d.]+ s, at \(.*\) near <b>door</b>", text
     )
-    assert f"{location['near']}, on the level ground, where it peaks at {location['peak_time']} s" in text
+    assert f"near {location['near']}, where it peaks at {location['peak_time']} s" in text
 
 
 def test_hot_spot_is_not_named_after_stairs_above_it(rooms, tmp_path):

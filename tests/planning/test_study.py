@@ -115,14 +115,13 @@ def test_close_each_ranks_every_exit_with_one_seed(page, write_scenario, tmp_pat
     assert "beyond chance" not in text
     page.goto((tmp_path / "study/study.html").as_uri())
     first_row = page.locator(".ranking tbody tr").first.inner_text()
-    assert all(part in first_row for part in ("1. closed wide@0", "crowd (+", "near the exit narrow"))
-    assert page.locator("h1 + .answer").inner_text().startswith("Of 4 variants, closed wide@0 ranks worst")
+    assert all(part in first_row for part in ("1. closed wide@0", "crowd (+", "near narrow"))
 
 
 def test_variant_that_traps_agents_ranks_first(rooms, tmp_path):
     kinds = ("--close-each", "exit", "--close-each", "connector@1")
     text, study = run_study(rooms, tmp_path / "study", *kinds, "--variant", "stairs,open:stairs@5")
-    assert "closed stairs@1: 1 of 1 runs end with agents remaining (end reason: trapped in 1 run)" in text
+    assert "closed stairs@1: 1 of 1 runs end with agents remaining (1 trapped)" in text
     first = next(variant for variant in study["variants"] if variant["rank"] == 1)
     assert first["closures"] == ["stairs@1"]
     assert first["difference"]["mean_evacuation_time"] is None

@@ -1,13 +1,15 @@
 import contextlib
 import csv
+import io
 import json
 import re
 import shutil
 import signal
 import subprocess
 
+import matplotlib.image
+import numpy as np
 import pytest
-from browser import find_pixels
 from playwright.sync_api import expect
 from throng_cli import (
     call_throng,
@@ -22,6 +24,12 @@ from throng_cli import (
 SLOW_AGENT_COLOR = (0xFF, 0x5A, 0x4D)
 CONGESTED_COLOR = (0xFF, 0x3B, 0x30)
 TRAPPED_COLOR = (0xFF, 0x3D, 0xF5)
+expect.set_options(timeout=60_000)
+
+
+def find_pixels(panel, color):
+    pixels = matplotlib.image.imread(io.BytesIO(panel.screenshot()))[..., :3]
+    return np.abs(pixels * 255 - color).max(axis=2) < 4
 
 
 def count_slow_agent_pixels(page):
@@ -189,7 +197,7 @@ def test_live_run_is_followed_through_a_kill_and_a_resume(page, rooms, tmp_path)
         _, resumed_url = stack.enter_context(start_run("--resume", directory, "--rate", 2))
         assert resumed_url == run_url
         expect(page.locator(".state")).to_contain_text(["live: ", "live: "])
-        wait_until(lambda: int(page.locator("#slider").get_attribute("max")) >= tick, timeout=60)
+        page.wait_for_function(f"document.getElementById('slider').max >= {tick}")
         page.locator("#slider").fill(str(tick))
         expect(page.locator(".frame")).to_contain_text([f"tick {tick}:"] * 2)
 
@@ -275,14 +283,7 @@ def test_caption_counts_all_closures_and_lists_the_latest_first(page, write_scen
     run_throng("reference", scenario, *events, "--threads", 1, "--output", tmp_path / "run")
     with serve_runs(tmp_path / "run") as url:
         page.goto(url + "#tick=20&regions=1")
-        expect(page.locator(".closures summary")).to_contain_text(
-            re.compile(r"closed now \(7\): [-a-z]+12, ")
-        )
-        caption, panel = (page.locator(name).bounding_box() for name in (".caption", ".panel"))
-        assert caption["width"] * caption["height"] < 0.25 * panel["width"] * panel["height"]
-        page.locator(".closures summary").click()
-        expect(page.locator(".closures button:visible")).to_have_count(7)
-        page.locator(".closures summary").click()
+        expect(page.locator(".frame")).to_contain_text(re.compile("closed now: [-a-z]+12, .* and 2 more"))
         expect(page.locator(".frame")).to_contain_text(re.compile("1 region on 1 node\\b"))
         page.locator("#location").select_option(label="an-exit-with-a-long-name-14 (exit)")
         expect(page.locator("#floor")).to_have_value("0")

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "simulation/simulator/reference_run.h"
 #include "simulation/simulator/seeded_simulation.h"
 
 namespace throng {
@@ -18,9 +17,7 @@ std::map<std::string, uint64_t> check_seeds(uint64_t first_seed, uint64_t seed_c
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     const SimulationResult result = simulate_seed(seed, options);
     EXPECT_EQ(result.violation, "") << "replay with: build/simulate --verbose --seed " << seed
-                                    << (options.is_crowd ? " --crowd" : "")
-                                    << (options.is_transit ? " --transit" : "")
-                                    << (options.has_carriers ? " --carriers" : "") << " --threads "
+                                    << (options.is_crowd ? " --crowd" : "") << " --threads "
                                     << options.thread_count;
     for (const auto& [name, count] : result.counts) counts[name] += count;
   }
@@ -53,29 +50,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, CrowdSeedTest,
                          testing::Range<uint64_t>(0, kCrowdTestCount* kCrowdSeedsPerTest,
                                                   kCrowdSeedsPerTest));
 
-TEST(TransitSeedTest, KeepsThePromisesUnderFaults) {
-  constexpr uint64_t kSeedCount = 25;
-  auto counts = check_seeds(0, kSeedCount, {.is_transit = true});
-  for (const char* name : {"recoveries", "reads", "splits", "merges"})
-    EXPECT_GT(counts[name], kSeedCount) << name;
-  EXPECT_GT(counts["forks"], 0);
-}
-
 TEST(ThreadedSeedTest, KeepsThePromisesUnderFaults) {
   auto counts = check_seeds(kCrowdTestCount * kCrowdSeedsPerTest, kCrowdSeedsPerTest,
                             {.is_crowd = true, .thread_count = 3});
   // The other counts depend on the placement, which follows the threads' real timings.
   for (const char* name : {"recoveries", "relayed_tables"}) EXPECT_GT(counts[name], 0) << name;
-}
-
-TEST(CarrierSeedTest, KeepsThePromisesWhilePassengersBoardRideAndAlight) {
-  const ReferenceRun& reference = get_carrier_run();
-  StepTally total;
-  for (Tick tick = 0; tick < reference.get_tick_count(); ++tick) total += reference.get_summary(tick).tally;
-  // Of the lift and of the shuttle.
-  ASSERT_EQ(std::ranges::distance(total.get_counts(TallyKind::kServiceAlightings)), 2);
-  auto counts = check_seeds(0, 16, {.has_carriers = true});
-  for (const char* name : {"recoveries", "reads", "splits", "merges"}) EXPECT_GT(counts[name], 16) << name;
 }
 
 // A change of the protocol shifts a seed's events, so each fault also has a test of its own.

@@ -103,6 +103,7 @@ class ScenarioSketch {
     return {point.x * cosine_ + point.y * sine_, point.y * cosine_ - point.x * sine_};
   }
 
+ private:
   std::vector<std::string> format_rotated(const Ring& points, std::string_view separator) const {
     std::vector<std::string> texts;
     for (const Point& point : points) {
@@ -112,7 +113,6 @@ class ScenarioSketch {
     return texts;
   }
 
- private:
   std::string format_points(const Ring& points) const {
     return fmt::format("[[{}]]", fmt::join(format_rotated(points, ", "), "], ["));
   }

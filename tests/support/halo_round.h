@@ -68,7 +68,7 @@ class HaloRound {
     }
     entities_ = sort_by_id(std::move(stepped));
     compared_state_count_ += entities_.size();
-    return describe_difference(reference, expected);
+    return describe_difference(expected);
   }
 
   size_t get_compared_state_count() const { return compared_state_count_; }
@@ -142,25 +142,13 @@ class HaloRound {
     return halo;
   }
 
-  /// Whether the passenger `id` was a pedestrian before the last step of `reference`.
-  static bool has_boarded(EntityId id, const CrowdSimulation& reference) {
-    return !std::ranges::find(reference.get_previous_entities(), id, &Entity::id)->is_passenger();
-  }
-
-  std::string describe_difference(const CrowdSimulation& reference,
-                                  const std::vector<Entity>& expected) const {
+  std::string describe_difference(const std::vector<Entity>& expected) const {
     for (const Entity& entity : entities_) {
       const auto match = std::ranges::lower_bound(expected, entity.id, {}, &Entity::id);
       if (match == expected.end() || *match != entity)
         return describe_entity(entity) + " differs from the reference: a rule reads beyond its range";
     }
     for (const Entity& entity : select_known_entities(expected)) {
-      // A car origin and a passenger become traffic only in the last step of a round, after which their owner
-      // sends them.
-      if (remaining_tick_count_ == 0 && !box_.contains(entity.position) &&
-          (get_entity_class(entity) == EntityClass::kCarOrigin ||
-           (entity.is_passenger() && has_boarded(entity.id, reference))))
-        continue;
       if (!std::ranges::binary_search(entities_, entity.id, {}, &Entity::id))
         return describe_entity(entity) + " is missing: a rule reads or moves beyond its range";
     }

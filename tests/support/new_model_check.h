@@ -23,8 +23,6 @@ inline void check_steps_with_new_models(const std::shared_ptr<const World>& worl
 
     RunDefinition truncated = definition;
     std::erase_if(truncated.events, [&](const Event& event) { return event.tick > tick; });
-    for (Tick& start_tick : truncated.start_ticks) start_tick += start_tick > tick ? 12'345 : 0;
-    truncated.contraflows.resize(truncated.count_contraflows(tick + 1));
     const Model new_model(world, truncated);
     CongestionFeedback new_feedback(new_model, tables);
     StepWorkspace new_workspace;

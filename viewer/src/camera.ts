@@ -29,7 +29,6 @@ export class MapCamera {
     this.controls = new OrbitControls(this.camera, element);
     this.controls.target.copy(target);
     this.controls.mouseButtons = { LEFT: THREE.MOUSE.PAN, MIDDLE: THREE.MOUSE.DOLLY, RIGHT: THREE.MOUSE.ROTATE };
-    this.controls.touches = { ONE: THREE.TOUCH.PAN, TWO: THREE.TOUCH.DOLLY_ROTATE };
     this.controls.zoomSpeed = 3;
     this.controls.minDistance = 3;
     this.controls.maxPolarAngle = 0.48 * Math.PI;
@@ -50,11 +49,11 @@ export class MapCamera {
     return { bearing: THREE.Math.radToDeg(Math.atan2(x, y)), tilt: THREE.Math.radToDeg(Math.atan2(Math.hypot(x, y), -z)) };
   }
 
-  /** The part of the view near the target, rounded so that small moves keep it, and whether that is all of the view. With `target`, as if the camera had moved there. */
-  getAgentBox(bounds: Box, target = this.controls.target): { box: Box; coversView: boolean } {
+  /** The part of the view near the target, rounded so that small moves keep it, and whether that is all of the view. */
+  getAgentBox(bounds: Box): { box: Box; coversView: boolean } {
     const range = Math.max(MIN_AGENT_RANGE, AGENT_RANGE_FACTOR * this.getDistance());
-    const view = this.measureView(new THREE.Box3().setFromArray(bounds.map((value) => value * METRES_PER_MILLIMETRE)), target);
-    const surroundings = new THREE.Box3().setFromCenterAndSize(target, new THREE.Vector3(2 * range, 2 * range, Infinity));
+    const view = this.measureView(new THREE.Box3().setFromArray(bounds.map((value) => value * METRES_PER_MILLIMETRE)));
+    const surroundings = new THREE.Box3().setFromCenterAndSize(this.controls.target, new THREE.Vector3(2 * range, 2 * range, Infinity));
     const { min, max } = view.clone().intersect(surroundings);
     const step = 2 ** Math.floor(Math.log2(range / 8 / METRES_PER_MILLIMETRE));
     const roundDown = (value: number): number => Math.floor(value / METRES_PER_MILLIMETRE / step) * step;
@@ -63,12 +62,12 @@ export class MapCamera {
   }
 
   /** Contains everything of `world` that is on the screen: each edge of the frustum, down to the lowest elevation. */
-  private measureView(world: THREE.Box3, target: THREE.Vector3): THREE.Box3 {
-    const position = this.camera.position.clone().sub(this.controls.target).add(target);
+  private measureView(world: THREE.Box3): THREE.Box3 {
+    const { position } = this.camera;
     this.camera.updateMatrixWorld();
     const view = new THREE.Box3().expandByPoint(position);
     for (const [x, y] of [[-1, -1], [-1, 1], [1, -1], [1, 1]]) {
-      const edge = new THREE.Vector3(x, y, 1).unproject(this.camera).sub(this.camera.position);
+      const edge = new THREE.Vector3(x, y, 1).unproject(this.camera).sub(position);
       const fraction = edge.z < 0 ? THREE.Math.clamp((world.min.z - position.z) / edge.z, 0, 1) : 1;
       view.expandByPoint(edge.multiplyScalar(fraction).add(position));
     }

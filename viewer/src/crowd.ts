@@ -1,10 +1,8 @@
 // Agents and density cells as point clouds.
 
 import * as THREE from "three";
-import { countEntities, visitAgents } from "./entities";
 import type { Floor } from "./floor";
-import { METRES_PER_MILLIMETRE, makeGeometry, SERVICE_COLOR } from "./floor_plan";
-import { screenUniforms } from "./ribbons";
+import { METRES_PER_MILLIMETRE, makeGeometry } from "./floor_plan";
 import type { Box, Catalog } from "./run_client";
 
 export interface ColorClass {
@@ -13,20 +11,17 @@ export interface ColorClass {
   label: string;
 }
 
-export function makeClass(upperBound: number, color: number, label: string): ColorClass {
+function makeClass(upperBound: number, color: number, label: string): ColorClass {
   return { upperBound, color: new THREE.Color(color), label };
 }
 
-const VEHICLE_CLASS = makeClass(Infinity, 0xffffff, "faster vehicle");
-const QUEUE_CLASS = makeClass(2, 0xc41e5c, "vehicle under 2 m/s");
+const VEHICLE_CLASS = makeClass(NaN, 0xffffff, "vehicle");
 const TRAPPED_CLASS = makeClass(NaN, 0xff3df5, "trapped");
-const VEHICLE_CLASSES = [QUEUE_CLASS, VEHICLE_CLASS];
 export const AGENT_CLASSES = [
   makeClass(0.2, 0xff5a4d, "under 0.2 m/s"),
   makeClass(0.5, 0xffa53d, "0.5"),
   makeClass(1, 0xf2e96b, "1"),
   makeClass(Infinity, 0x5cc8ff, "faster"),
-  QUEUE_CLASS,
   VEHICLE_CLASS,
   TRAPPED_CLASS,
 ];
@@ -38,20 +33,25 @@ export const DENSITY_CLASSES = [
   makeClass(Infinity, 0xff3b30, "denser"),
 ];
 
+/** The layout of an entity (docs/http-api.md). */
+const ENTITY = { size: 40, x: 4, y: 8, z: 12, vx: 16, vy: 18, flags: 39, kindMask: 3, vehicleKind: 1, trappedFlag: 8 };
+const METRES_PER_SECOND_PER_VELOCITY_UNIT = 0.01;
+const PEDESTRIAN_DIAMETER = 0.42;
+const VEHICLE_DIAMETER = 2.2;
+
 /** Points with a diameter in metres, and at least a pixel and a half. */
-const pointMaterial = new THREE.ShaderMaterial({
-  uniforms: screenUniforms,
+export const pointMaterial = new THREE.ShaderMaterial({
+  uniforms: { pixelsPerRadian: { value: 1 } },
   vertexColors: THREE.VertexColors,
   transparent: true,
   vertexShader: `
     uniform float pixelsPerRadian;
-    uniform float pixelRatio;
     attribute float diameter;
     varying vec3 pointColor;
     void main() {
       vec4 viewPosition = modelViewMatrix * vec4(position, 1.0);
       gl_Position = projectionMatrix * viewPosition;
-      gl_PointSize = max(diameter * pixelRatio * pixelsPerRadian / -viewPosition.z, 1.5);
+      gl_PointSize = max(diameter * pixelsPerRadian / -viewPosition.z, 1.5);
       pointColor = color;
     }`,
   fragmentShader: `
@@ -103,10 +103,19 @@ export function countPoints(points: THREE.Points): number {
 }
 
 export function buildAgents(entities: ArrayBuffer, floor: Floor): THREE.Points {
-  const builder = new PointCloudBuilder(countEntities(entities));
-  visitAgents(entities, floor, ({ x, y, z, speed, diameter, isVehicle, isTrapped, isCarrier }) =>
-    builder.addPoint(x, y, z, diameter, isCarrier ? SERVICE_COLOR : isTrapped ? TRAPPED_CLASS.color : findColor(isVehicle ? VEHICLE_CLASSES : AGENT_CLASSES, speed)),
-  );
+  const view = new DataView(entities);
+  const builder = new PointCloudBuilder(entities.byteLength / ENTITY.size);
+  for (let offset = 0; offset < entities.byteLength; offset += ENTITY.size) {
+    const flags = view.getUint8(offset + ENTITY.flags);
+    const x = view.getInt32(offset + ENTITY.x, true);
+    const y = view.getInt32(offset + ENTITY.y, true);
+    const z = view.getInt32(offset + ENTITY.z, true);
+    if ((flags & ENTITY.kindMask) > ENTITY.vehicleKind || !floor.hasPosition(x, y, z)) continue;
+    const isVehicle = (flags & ENTITY.kindMask) === ENTITY.vehicleKind;
+    const velocity = Math.hypot(view.getInt16(offset + ENTITY.vx, true), view.getInt16(offset + ENTITY.vy, true));
+    const color = isVehicle ? VEHICLE_CLASS.color : findColor(AGENT_CLASSES, velocity * METRES_PER_SECOND_PER_VELOCITY_UNIT);
+    builder.addPoint(x, y, z, isVehicle ? VEHICLE_DIAMETER : PEDESTRIAN_DIAMETER, flags & ENTITY.trappedFlag ? TRAPPED_CLASS.color : color);
+  }
   return builder.buildPoints();
 }
 

@@ -3,16 +3,14 @@
 import * as THREE from "three";
 import type { Floor } from "./floor";
 import type { Shape } from "./run_client";
-import { isLine } from "./shapes";
-import { fillRings } from "./trapezoids";
 
 export const METRES_PER_MILLIMETRE = 0.001;
 
 export const CLOSED_COLOR = 0xff2222;
-export const SERVICE_COLOR = new THREE.Color(0x00f0c8);
-export const OUTLINE_COLORS = { level: 0x8fa0b5, connector: 0xc9a86a, exit: 0x37e07a, zone: 0x8296e0, door: 0xc58aff, road: 0x4d5866, evacuation_zone: 0xe8833a, measured_area: 0x2fd4d4, measured_line: 0x2fd4d4, lift: SERVICE_COLOR.getHex(), shuttle: SERVICE_COLOR.getHex() };
+export const OUTLINE_COLORS = { level: 0x8fa0b5, connector: 0xc9a86a, exit: 0x37e07a, zone: 0x4a5a8a, door: 0xc58aff, road: 0x4d5866 };
 const FILL_COLORS: Partial<Record<Shape["kind"], number>> = { level: 0x2c3644, connector: 0x6b5a38, exit: 0x1f9e52 };
-const ZONE_OPACITY = 0.1;
+/** Triangulation takes time in holes times vertices; a polygon above this product only gets its outline. */
+const MAX_TRIANGULATION_COST = 4e8;
 
 type Point = number[];
 
@@ -23,8 +21,26 @@ export function makeGeometry(positions: ArrayLike<number>, colors?: ArrayLike<nu
   return geometry;
 }
 
+function convertRing(ring: Point[]): THREE.Vector2[] {
+  return ring.map(([x, y]) => new THREE.Vector2(x, y));
+}
+
 function addPoint(positions: number[], point: Point): void {
   for (const value of point) positions.push(value * METRES_PER_MILLIMETRE);
+}
+
+function addTriangles(positions: number[], rings: Point[][]): void {
+  const polygons: Point[][][] = [];
+  for (const ring of rings) {
+    if (polygons.length === 0 || !THREE.ShapeUtils.isClockWise(convertRing(ring))) polygons.push([]);
+    polygons[polygons.length - 1].push(ring);
+  }
+  for (const polygon of polygons) {
+    const points = polygon.flat();
+    if (points.length * polygon.length > MAX_TRIANGULATION_COST) continue;
+    const [shell, ...holes] = polygon.map(convertRing);
+    for (const index of THREE.ShapeUtils.triangulateShape(shell, holes).flat()) addPoint(positions, points[index]);
+  }
 }
 
 function splitPoints(values: number[]): Point[] {
@@ -48,35 +64,28 @@ export function measureShapes(shapes: Shape[]): THREE.Box3 {
 }
 
 /** Floors are translucent, so that the crowd below them stays visible. */
-function addShapes(plan: THREE.Group, shapes: Shape[], outlineColor: number, fillColor?: number, fillOpacity = 0.6): void {
+function addShapes(plan: THREE.Group, shapes: Shape[], outlineColor: number, fillColor?: number): void {
   const triangles: number[] = [];
   const lines: number[] = [];
   for (const shape of shapes) {
     const rings = shape.rings.map(splitPoints);
-    if (fillColor !== undefined && !isLine(shape)) fillRings(rings, (point) => addPoint(triangles, point));
-    addOutline(lines, rings, isLine(shape));
+    const isLine = shape.kind === "door" || shape.kind === "road";
+    if (fillColor !== undefined && !isLine) addTriangles(triangles, rings);
+    addOutline(lines, rings, isLine);
   }
-  const fill = { color: fillColor ?? 0, opacity: fillOpacity, transparent: true, depthWrite: false, side: THREE.DoubleSide };
+  const fill = { color: fillColor ?? 0, opacity: 0.6, transparent: true, depthWrite: false, side: THREE.DoubleSide };
   const outline = { color: outlineColor, opacity: 0.8, transparent: true, depthWrite: false };
   plan.add(new THREE.Mesh(makeGeometry(triangles), new THREE.MeshBasicMaterial(fill)));
   plan.add(new THREE.LineSegments(makeGeometry(lines), new THREE.LineBasicMaterial(outline)));
 }
 
-export function buildFloorPlan(shapes: Shape[], floor: Floor): THREE.Group {
+export function buildFloorPlan(shapes: Shape[], closedShapes: Set<Shape>, floor: Floor): THREE.Group {
   const plan = new THREE.Group();
   const shownShapes = shapes.filter((shape) => floor.hasShape(shape));
   for (const [kind, outlineColor] of Object.entries(OUTLINE_COLORS)) {
-    const [fillColor, fillOpacity] = kind === "zone" ? [outlineColor, ZONE_OPACITY] : [FILL_COLORS[kind as Shape["kind"]]];
-    addShapes(plan, shownShapes.filter((shape) => shape.kind === kind), outlineColor, fillColor, fillOpacity);
+    const openShapes = shownShapes.filter((shape) => shape.kind === kind && !closedShapes.has(shape));
+    addShapes(plan, openShapes, outlineColor, FILL_COLORS[kind as Shape["kind"]]);
   }
+  addShapes(plan, shownShapes.filter((shape) => closedShapes.has(shape)), CLOSED_COLOR, CLOSED_COLOR);
   return plan;
-}
-
-/** What changes with time. It is separate from the plan, which is large for a city. */
-export function buildShapeStates(closedShapes: Shape[], orderedZones: Shape[], floor: Floor): THREE.Group {
-  const states = new THREE.Group();
-  addShapes(states, orderedZones.filter((shape) => floor.hasShape(shape)), OUTLINE_COLORS.evacuation_zone, OUTLINE_COLORS.evacuation_zone, ZONE_OPACITY);
-  addShapes(states, closedShapes.filter((shape) => floor.hasShape(shape)), CLOSED_COLOR, CLOSED_COLOR, 0.9);
-  for (const object of states.children) object.renderOrder = 0.3;
-  return states;
 }

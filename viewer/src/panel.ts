@@ -1,134 +1,179 @@
 // One run on one canvas.
 
 import * as THREE from "three";
-import { type AgentTrack, SELECTION_COLOR } from "./agent_track";
-import { Caption } from "./caption";
-import { makeElement } from "./dom";
+import { buildAgents, buildDensity, countPoints, pointMaterial } from "./crowd";
 import { Floor } from "./floor";
-import { buildFloorPlan, buildShapeStates } from "./floor_plan";
-import { formatCount, formatTime } from "./format";
-import { type Frame, type FrameRequest, loadFrame, makeEmptyFrame } from "./frame";
-import { Labels, type Note } from "./labels";
-import { Picker, type Target } from "./picking";
-import { buildRibbons, makeRibbonMaterial, screenUniforms } from "./ribbons";
-import type { Shape } from "./run_client";
-import { listServiceNotes } from "./services";
-import { listOutlines } from "./shapes";
-import type { ViewedRun } from "./viewed_run";
+import { buildFloorPlan } from "./floor_plan";
+import { Labels } from "./labels";
+import { buildRegions } from "./regions";
+import type { Box, Catalog, Closure, Counts, Layout, RunClient, RunState } from "./run_client";
 
-/** A pointer that moves further while it is down drags the camera. */
-const MAX_CLICK_DISTANCE_PX = 4;
-const highlightMaterial = makeRibbonMaterial(SELECTION_COLOR, 3);
-/** An outline is above the crowd, and a road below its vehicles and its closure. */
-const HIGHLIGHT_ORDER = 3;
-const ROAD_HIGHLIGHT_ORDER = 0.28;
+export const TICKS_PER_SECOND = 10;
+const MAX_LISTED_CLOSURE_COUNT = 5;
 
-export interface PanelListener {
-  /** `target` is null for a click on nothing. */
-  onClick(panel: Panel, target: Target | null): void;
-  onGoTo(panel: Panel, shape: Shape): void;
+export interface FrameRequest {
+  tick: number;
+  /** The agents to show; null for none. */
+  box: Box | null;
+  /** Whether density shows the world outside `box`. Otherwise `box` covers the view. */
+  hasDensity: boolean;
+  /** The elevation of the only floor to show, or null for all. */
+  floor: number | null;
+  hasRegions: boolean;
+}
+
+/** Everything that a panel shows of one tick. */
+export interface Frame {
+  floor: Floor;
+  closures: Closure[];
+  content: THREE.Group;
+  caption: string;
+  /** Whether the requested tick is past an end at which the outcome was still open. */
+  isCutOff: boolean;
+}
+
+function formatCount(count: number): string {
+  return count.toLocaleString("en");
+}
+
+function formatQuantity(count: number, noun: string): string {
+  return `${count} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+function describeCounts({ tick, agent_count, trapped_count, removal_count, unborn_count }: Counts): string {
+  const trapped = trapped_count > 0 ? ` (${formatCount(trapped_count)} trapped)` : "";
+  const unborn = unborn_count > 0 ? `, ${formatCount(unborn_count)} yet to appear` : "";
+  return `tick ${tick}: ${formatCount(agent_count)} agents${trapped}, ${formatCount(removal_count)} evacuated${unborn}`;
+}
+
+function makeElement(className: string): HTMLElement {
+  return Object.assign(document.createElement("div"), { className });
 }
 
 export class Panel {
-  readonly element = makeElement("div", "panel");
-  readonly caption: Caption;
-  /** What is on the screen. */
-  frame: Frame;
-  /** The selected agent, which the next frame marks. */
-  track: AgentTrack | null = null;
-  private readonly labels = new Labels();
+  readonly element = makeElement("panel");
+  runState: RunState = { state: "live", end_reason: null, committed_tick_count: 0, description: "" };
+  closures: Closure[] = [];
+  private readonly stateLine = makeElement("state");
+  private readonly frameLines = makeElement("frame");
+  readonly labels = new Labels();
   private readonly renderer = new THREE.WebGLRenderer({ antialias: true });
   private readonly scene = new THREE.Scene();
-  /** Each is rebuilt when its key changes. */
-  private readonly layers = new Map<string, { key: unknown; object: THREE.Object3D }>();
   private floor: Floor;
+  private plan: { key: string; object: THREE.Group } | null = null;
+  private content: THREE.Group | null = null;
 
-  constructor(readonly run: ViewedRun, private readonly getCamera: () => THREE.PerspectiveCamera, listener: PanelListener) {
-    this.caption = new Caption(run, (shape) => listener.onGoTo(this, shape));
-    this.element.append(this.renderer.domElement, this.labels.element, this.caption.element);
+  constructor(private readonly client: RunClient, readonly catalog: Catalog, title: string) {
+    const caption = makeElement("caption");
+    caption.append(title, this.stateLine, this.frameLines);
+    this.element.append(this.renderer.domElement, this.labels.element, caption);
     this.renderer.setClearColor(0x10141a);
-    this.floor = new Floor(run.catalog, null);
-    this.frame = makeEmptyFrame(this.floor);
-    let start: PointerEvent | null = null;
-    this.element.onpointerdown = (event) => (start = event.isPrimary && event.button === 0 ? event : null);
-    this.element.onpointerup = (event) => {
-      if (start && Math.hypot(event.x - start.x, event.y - start.y) <= MAX_CLICK_DISTANCE_PX) listener.onClick(this, this.findTarget(event));
-      start = null;
-    };
+    this.floor = new Floor(catalog, null);
   }
 
-  loadFrame(request: FrameRequest): Promise<Frame> {
-    return loadFrame(this.run, request, this.getFloor(request.floor), this.track, this.frame.traffic);
+  async updateRunState(): Promise<void> {
+    try {
+      const runState = await this.client.fetchJson<RunState>("/state");
+      // An exit may have become full.
+      if (runState.description !== this.runState.description) this.closures = await this.client.fetchJson<Closure[]>("/closures");
+      this.runState = runState;
+      this.stateLine.textContent = this.runState.description;
+      this.stateLine.dataset.state = this.runState.end_reason ?? this.runState.state;
+    } catch (error) {
+      this.stateLine.textContent = `unreachable: ${(error as Error).message}`;
+      this.stateLine.dataset.state = "unreachable";
+    }
   }
 
-  getFloor(elevation: number | null): Floor {
-    if (this.floor.elevation !== elevation) this.floor = new Floor(this.run.catalog, elevation);
-    return this.floor;
+  /** The last tick up to `tick` whose state is stored; `tick` itself past the end of the run. */
+  async findStoredTick(tick: number): Promise<number> {
+    return tick < this.runState.committed_tick_count ? (await this.fetchCounts(tick)).tick : tick;
   }
 
-  showFrame(frame: Frame): void {
-    const { floor, counts, closures, carriers, traffic, content } = (this.frame = frame);
-    const { shapes } = this.run.catalog;
-    const zones = [...this.run.orderTicks].map(([shape, orderTick]) => ({ shape, orderTick, isOrdered: orderTick <= (counts?.tick ?? -1) }));
-    const orderedZones = zones.filter(({ isOrdered }) => isOrdered).map(({ shape }) => shape);
-    this.updateLayer("plan", floor, () => {
-      this.labels.setFloor(shapes, floor);
-      return buildFloorPlan(shapes, floor);
-    });
-    this.updateLayer("states", JSON.stringify([floor.elevation, closures, orderedZones.length]), () => {
-      this.caption.showClosures(closures);
-      return buildShapeStates(closures.map(({ shape }) => shapes[shape]), orderedZones, floor);
-    });
-    this.updateLayer("content", content, () => content);
-    this.labels.setNotes([
-      ...closures.map(({ shape, is_full }): Note => ({ subject: shapes[shape], text: `✕ ${shapes[shape].id} (${is_full ? "full" : "closed"})`, className: "closed" })),
-      ...(counts ? listServiceNotes(this.run, counts, carriers) : []),
-      ...(traffic?.listLongestQueues() ?? []).map(({ shape, length }): Note => ({ subject: shape, text: `${shape.id}: queue of ${formatCount(length)}`, className: "queue" })),
-      ...zones.filter(({ isOrdered }) => counts && !isOrdered).map(({ shape, orderTick }): Note => ({ subject: shape, text: `${shape.id} (ordered out at ${formatTime(orderTick)})`, className: "status" })),
-    ]);
-    this.caption.showLines(frame.captionLines);
-    this.element.classList.toggle("cut-off", frame.isCutOff);
+  /**
+   * Changes nothing on the screen, so that all panels can switch to a tick at once. Past the end of the run it shows
+   * the last state, since an empty plan would look like a complete evacuation.
+   */
+  async loadFrame(request: FrameRequest): Promise<Frame> {
+    const { committed_tick_count: tickCount, end_reason: endReason } = this.runState;
+    if (this.floor.elevation !== request.floor) this.floor = new Floor(this.catalog, request.floor);
+    const isPastEnd = request.tick >= tickCount;
+    const isCutOff = isPastEnd && !["evacuated", "trapped", "stalled"].includes(endReason ?? "");
+    const frame: Frame = { floor: this.floor, closures: [], content: new THREE.Group(), caption: "", isCutOff };
+    if (tickCount === 0) return frame;
+    const lastTick = Math.min(request.tick, tickCount - 1);
+    const interval = request.hasDensity && !(isPastEnd && endReason === "evacuated") ? this.catalog.density_grid.interval_ticks : 1;
+    const counts = await this.fetchCounts(lastTick - (lastTick % interval));
+    frame.closures = this.closures.filter(({ first_tick, end_tick }) => first_tick <= counts.tick && counts.tick < (end_tick ?? Infinity));
+    // The latest come first, since those tell a fork from its parent.
+    const closedIds = [...frame.closures].sort((a, b) => b.first_tick - a.first_tick).map(({ shape, is_full }) => this.catalog.shapes[shape].id + (is_full ? " (full)" : ""));
+    const lines = [describeCounts(counts) + (await this.addContent(frame, request, counts))];
+    if (closedIds.length > MAX_LISTED_CLOSURE_COUNT) closedIds.splice(MAX_LISTED_CLOSURE_COUNT, Infinity, `and ${closedIds.length - MAX_LISTED_CLOSURE_COUNT} more`);
+    if (closedIds.length > 0) lines.push(`closed now: ${closedIds.join(", ")}`);
+    if (isCutOff) lines.push(`nothing is known of later ticks: this is the state at ${counts.tick / TICKS_PER_SECOND} s`);
+    return { ...frame, caption: lines.join("\n") };
   }
 
-  highlightShape(shape: Shape | null): void {
-    this.labels.selectedShape = shape;
-    this.updateLayer("highlight", shape, () => buildRibbons(shape ? listOutlines(shape) : [], highlightMaterial, shape?.kind === "road" ? ROAD_HIGHLIGHT_ORDER : HIGHLIGHT_ORDER));
+  showFrame({ floor, closures, content, caption, isCutOff }: Frame): void {
+    const key = JSON.stringify([floor.elevation, closures]);
+    if (this.plan?.key !== key) {
+      const { shapes } = this.catalog;
+      const closedShapes = new Map(closures.map(({ shape, is_full }) => [shapes[shape], is_full ? "full" : "closed"]));
+      const object = buildFloorPlan(shapes, new Set(closedShapes.keys()), floor);
+      this.replaceObject(this.plan?.object ?? null, object);
+      this.plan = { key, object };
+      this.labels.selectShapes(shapes, closedShapes, floor);
+    }
+    this.replaceObject(this.content, content);
+    this.content = content;
+    this.frameLines.textContent = caption;
+    this.element.classList.toggle("cut-off", isCutOff);
   }
 
-  renderScene(hasNames: boolean): void {
-    const camera = this.getCamera();
-    const size = new THREE.Vector2(this.element.clientWidth, this.element.clientHeight);
-    if (!this.renderer.getSize(new THREE.Vector2()).equals(size)) this.renderer.setDrawingBufferSize(size.x, size.y, devicePixelRatio);
-    camera.aspect = size.x / size.y;
+  renderScene(camera: THREE.PerspectiveCamera): void {
+    const { clientWidth: width, clientHeight: height } = this.element;
+    if (!this.renderer.getSize(new THREE.Vector2()).equals(new THREE.Vector2(width, height))) {
+      this.renderer.setDrawingBufferSize(width, height, devicePixelRatio);
+    }
+    camera.aspect = width / height;
     camera.updateProjectionMatrix();
-    screenUniforms.pixelsPerRadian.value = this.getPixelsPerRadian();
-    screenUniforms.pixelRatio.value = devicePixelRatio;
+    pointMaterial.uniforms.pixelsPerRadian.value = (devicePixelRatio * height * camera.projectionMatrix.elements[5]) / 2;
     this.renderer.render(this.scene, camera);
-    const { offsetLeft, offsetTop, offsetWidth, offsetHeight } = this.caption.element;
-    this.labels.placeLabels(camera, size, new THREE.Box2(new THREE.Vector2(), new THREE.Vector2(offsetLeft + offsetWidth, offsetTop + offsetHeight)), hasNames);
+    this.labels.placeLabels(camera, width, height);
   }
 
-  private getPixelsPerRadian(): number {
-    return (this.element.clientHeight * this.getCamera().projectionMatrix.elements[5]) / 2;
+  private fetchCounts(tick: number): Promise<Counts> {
+    return this.client.fetchJson<Counts>(`/ticks/${tick}/counts`);
   }
 
-  private findTarget({ clientX, clientY }: PointerEvent): Target | null {
-    const { left, top, width, height } = this.element.getBoundingClientRect();
-    const point = new THREE.Vector2(clientX - left, clientY - top);
-    const target = this.labels.findTarget(point);
-    if (target) return target;
-    const raycaster = new THREE.Raycaster();
-    raycaster.setFromCamera({ x: (2 * point.x) / width - 1, y: 1 - (2 * point.y) / height }, this.getCamera());
-    return new Picker(raycaster.ray, this.getPixelsPerRadian(), this.frame.floor).findTarget(this.run.catalog.shapes, this.frame.entities);
+  /** Fills `content`, and returns what the caption says of it. */
+  private async addContent({ floor, content }: Frame, { box, hasDensity, hasRegions }: FrameRequest, counts: Counts): Promise<string> {
+    const route = `/ticks/${counts.tick}`;
+    const [entities, cells, layout] = await Promise.all([
+      box && this.client.fetchBytes(`${route}/entities.bin?box=${box.join(",")}`),
+      hasDensity && counts.agent_count > 0 ? this.client.fetchBytes(`${route}/measured-density.bin`) : null,
+      hasRegions ? this.client.fetchJson<Layout>(`${route}/layout`) : null,
+    ]);
+    let floorText = "";
+    if (box && entities) {
+      const points = buildAgents(entities, floor);
+      const isWhole = box.every((value, axis) => (axis < 3 ? value <= this.catalog.bounds[axis] : value >= this.catalog.bounds[axis]));
+      content.add(points);
+      floorText = `\n${formatCount(countPoints(points))} on this floor and its stairs${isWhole ? "" : ", near the view"}`;
+    }
+    if (cells) {
+      const [points, pedestrianCount] = buildDensity(cells, this.catalog.density_grid, floor, box);
+      content.add(points);
+      floorText = `\n${formatCount(pedestrianCount)} pedestrians on or nearest to this floor`;
+    }
+    if (layout) content.add(buildRegions(layout, this.catalog.bounds, floor.range, floor.elevation ?? 0));
+    const regionText = layout ? `, ${formatQuantity(layout.regions.length, "region")} on ${formatQuantity(new Set(layout.regions.map(({ owner }) => owner)).size, "node")}` : "";
+    return regionText + (floor.elevation === null ? "" : floorText);
   }
 
-  private updateLayer(name: string, key: unknown, buildObject: () => THREE.Object3D): void {
-    const previous = this.layers.get(name);
-    if (previous?.key === key) return;
-    if (previous) this.scene.remove(previous.object);
-    previous?.object.traverse((object) => (object as Partial<THREE.Mesh>).geometry?.dispose());
-    const object = buildObject();
-    this.layers.set(name, { key, object });
-    this.scene.add(object);
+  private replaceObject(previous: THREE.Group | null, next: THREE.Group): void {
+    if (previous) this.scene.remove(previous);
+    previous?.traverse((object) => (object as Partial<THREE.Mesh>).geometry?.dispose());
+    this.scene.add(next);
   }
 }

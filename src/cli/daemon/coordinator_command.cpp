@@ -5,7 +5,6 @@
 #include "cli/daemon/daemon_options.h"
 #include "cli/number_options.h"
 #include "runtime/etcd/etcd_client.h"
-#include "runtime/http/console_redirect.h"
 #include "runtime/http/coordinator_api.h"
 #include "runtime/http/http_server.h"
 #include "runtime/local/count_storing_metadata_store.h"
@@ -53,12 +52,9 @@ void run_coordinator(const CoordinatorArguments& arguments) {
   add_coordinator_routes(
       server, {environment.get_loop(), *coordinator, environment.get_file_system(), config.world_directory,
                [&] { return etcd_client.is_available(); }, arguments.only_run});
-  const std::string& shared_address = arguments.shared_http_address;
-  add_console_redirect(server,
-                       credentials || shared_address.empty() ? config.client_url : "http://" + shared_address,
-                       config.data_directory);
   server.start_listener(http_endpoint);
-  if (!shared_address.empty()) server.start_listener(parse_endpoint(shared_address), true);
+  if (!arguments.shared_http_address.empty())
+    server.start_listener(parse_endpoint(arguments.shared_http_address), true);
   spdlog::info("coordinator listens at {} for nodes and at {} for clients", config.address,
                config.client_url);
   environment.run_machine(*coordinator);
@@ -72,7 +68,6 @@ void add_coordinator_command(CLI::App& app) {
       ->required()
       ->delimiter(',');
   add_daemon_options(command, arguments->daemon);
-  add_trace_option(command, arguments->daemon);
   add_member_options(command, arguments->member);
   command.add_option("--http", arguments->http_address, "HOST:PORT for clients")->capture_default_str();
   command.add_option("--shared-http", arguments->shared_http_address,

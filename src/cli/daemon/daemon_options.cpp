@@ -28,13 +28,6 @@ void add_daemon_options(CLI::App& command, DaemonOptions& options) {
   command.add_option("--parent-pid", options.parent_pid, "End when this process, the parent, ends");
 }
 
-void add_trace_option(CLI::App& command, DaemonOptions& options) {
-  command
-      .add_option("--trace-dir", options.trace_directory,
-                  "Write a trace of tasks, messages and processor times to a new file in this directory")
-      ->envname("THRONG_TRACE_DIR");
-}
-
 void add_member_options(CLI::App& command, MemberOptions& options) {
   command
       .add_option("--listen", options.listen_address, "HOST:PORT for cluster messages; port 0 is a free port")
@@ -72,7 +65,8 @@ std::optional<Credentials> start_daemon(const DaemonOptions& options, bool watch
       options.lock_path.empty() ? options.data_directory + "/lock" : options.lock_path;
   acquire_lock_file(lock_path, kLockTimeout).release();
   if (watches_lock) watch_lock_file(lock_path, ::getpid());
-  if (!options.trace_directory.empty()) start_trace_writer(options.trace_directory);
+  if (const char* directory = std::getenv("THRONG_TRACE_DIR"); directory != nullptr && *directory != 0)
+    start_trace_writer(directory);
   return credentials;
 }
 

@@ -17,7 +17,6 @@ struct DaemonOptions {
   std::string credentials_directory;
   std::string lock_path;
   pid_t parent_pid = 0;
-  std::string trace_directory;
 };
 
 /// The options of the daemons that exchange cluster messages.
@@ -34,8 +33,6 @@ struct MemberOptions {
 };
 
 void add_daemon_options(CLI::App& command, DaemonOptions& options);
-
-void add_trace_option(CLI::App& command, DaemonOptions& options);
 
 /// The value of `options.listen_address` is the default of --listen.
 void add_member_options(CLI::App& command, MemberOptions& options);

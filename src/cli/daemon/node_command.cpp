@@ -86,7 +86,6 @@ void add_node_command(CLI::App& app) {
       ->required()
       ->delimiter(',');
   add_daemon_options(command, arguments->daemon);
-  add_trace_option(command, arguments->daemon);
   add_member_options(command, arguments->member);
   command.add_option(
       "--host", arguments->config.host,

@@ -94,16 +94,16 @@ bool is_closed_at(const Scenario& scenario, const AreaSpec& exit, Tick tick) {
         (last == nullptr || event.tick >= last->tick))
       last = &event;
   }
-  return last != nullptr && last->is_close();
+  return last != nullptr && last->is_close;
 }
 
 /// Whether `cover`, which has all cells of `exit`, takes everybody in the same way whenever `exit` is closed.
 bool is_replaced_by(const Scenario& scenario, const AreaSpec& exit, const AreaSpec& cover) {
   const auto is_cover_closed = [&](const EventSpec& event) {
-    return event.is_close() && event.target_id == cover.name.id;
+    return event.is_close && event.target_id == cover.name.id;
   };
-  return !exit.capacity && !exit.flow_limit && !cover.capacity && !exit.parking && !cover.parking &&
-         !cover.flow_limit && std::ranges::none_of(scenario.events, is_cover_closed) &&
+  return !exit.capacity && !exit.flow_limit && !cover.capacity && !cover.flow_limit &&
+         std::ranges::none_of(scenario.events, is_cover_closed) &&
          // Vehicles also leave by the parts that are not walkable.
          (scenario.vehicles.empty() || subtract_areas(exit.area, cover.area).empty());
 }
@@ -220,13 +220,12 @@ void check_times(const Scenario& scenario, CompileErrors& errors) {
   for (const EventSpec* event : events) {
     const ObjectName name = {event->target_id, event->line};
     check_time(name, "time", event->tick, "the event has no effect");
-    if (!event->is_close() && event->kind != EventSpec::Kind::kOpen) continue;
-    if (event->is_close() ? closed_ids.insert(event->target_id).second
-                          : closed_ids.erase(event->target_id) != 0)
+    if (event->is_close ? closed_ids.insert(event->target_id).second
+                        : closed_ids.erase(event->target_id) != 0)
       continue;
     errors.add_warning(name, "it is already {} at {} s, so the event has no effect{}",
-                       event->is_close() ? "closed" : "open", convert_ticks_to_seconds(event->tick),
-                       event->is_close() ? "" : "; everything is open until an event closes it");
+                       event->is_close ? "closed" : "open", convert_ticks_to_seconds(event->tick),
+                       event->is_close ? "" : "; everything is open until an event closes it");
   }
 }
 

@@ -180,7 +180,6 @@ class GroupBuilder {
       const double width_mm =
           longest[0] == longest[1] ? 0 : project_usable_lines(sides, LineFrame(longest)).get_length();
       add_limit(std::move(pieces), compute_flow(scenario_.exits[exit].flow_limit, width_mm));
-      groups.back().train = scenario_.exits[exit].train;
     }
   }
 

@@ -26,8 +26,6 @@ struct DoorGroup {
   std::optional<double> flow;
   /// TokenBucket::opening_width_mm.
   double opening_width_mm = 0;
-  /// TokenBucket::train.
-  uint32_t train = kNoIndex;
 };
 
 struct DoorGroups {

@@ -6,7 +6,6 @@
 #include "compiler/doors/door_groups.h"
 #include "compiler/doors/exit_tiles.h"
 #include "compiler/doors/limit_counters.h"
-#include "compiler/doors/train_section.h"
 #include "compiler/space/surface_outlines.h"
 #include "spatial/box_index.h"
 
@@ -119,8 +118,7 @@ void add_limit_buckets(std::span<DoorGroup> groups, std::vector<TokenBucket>& bu
   for (DoorGroup& group : groups) {
     if (!group.flow) continue;
     for (DoorPiece& piece : group.pieces) piece.bucket = buckets.size();
-    buckets.push_back({.train = group.train,
-                       .flow = static_cast<float>(*group.flow),
+    buckets.push_back({.flow = static_cast<float>(*group.flow),
                        .opening_width_mm = static_cast<float>(group.opening_width_mm)});
   }
 }
@@ -203,7 +201,6 @@ void add_door_sections(const Scenario& scenario, const WorldHeader& header, std:
   std::vector<uint32_t> surfaces = list_segment_surfaces(scenario, pieces, pool);
   add_limit_counters(mesh, pieces, surfaces, tokens, pool);
   add_capacity_counters(scenario, header, mesh, tokens, errors);
-  add_train_section(scenario, tokens.buckets, pieces, writer, errors);
   limit_portals(pieces, tokens.buckets, mesh, arrays.edges);
   for (const DoorLine& line : lines) {
     const DoorSpec& door = scenario.doors[line.door];

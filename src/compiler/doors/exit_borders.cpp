@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "compiler/disjoint_sets.h"
-#include "compiler/households/site_search.h"
 #include "world/mesh_walk.h"
 
 namespace throng {
@@ -233,14 +232,6 @@ void ExitBorders::mark_cells_from(uint32_t first_cell) {
 
 void ExitBorders::mark_approached_cells() {
   is_approached_.resize(mesh_.cells.size());
-  for (const HouseholdsSpec& households : scenario_.households) {
-    for (const CensusRow& row : households.census.rows) {
-      if (!row.is_included) continue;
-      mesh_.visit_cells(households.level, compute_row_box(households.census, row), [&](uint32_t cell) {
-        if (!is_approached_[cell]) mark_cells_from(cell);
-      });
-    }
-  }
   for (const auto* cohorts : {&scenario_.groups, &scenario_.sources}) {
     for (const CohortSpec& cohort : *cohorts) {
       for (const Point2& position : cohort.positions)

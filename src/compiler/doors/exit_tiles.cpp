@@ -4,7 +4,6 @@
 #include <map>
 #include <optional>
 
-#include "scenario/scenario_limits.h"
 #include "spatial/plane_geometry.h"
 
 namespace throng {
@@ -140,8 +139,7 @@ std::map<uint32_t, std::vector<uint32_t>> list_exit_cells(const Scenario& scenar
   std::map<uint32_t, std::vector<uint32_t>> exit_cells;
   for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell) {
     for (const uint32_t area : mesh.get_areas(cell)) {
-      if (area < scenario.exits.size() && scenario.exits[area].has_pedestrian_quota())
-        exit_cells[area].push_back(cell);
+      if (area < scenario.exits.size() && scenario.exits[area].capacity) exit_cells[area].push_back(cell);
     }
   }
   return exit_cells;
@@ -158,13 +156,11 @@ void add_capacity_counters(const Scenario& scenario, const WorldHeader& header, 
     ExitTiling tiling(mesh, exit, spec.level);
     if (std::ranges::all_of(cells, [&](uint32_t cell) { return tiling.add_cell(cell, margin_mm); }) &&
         tiling.connect_parts()) {
-      tiling.append_counters(spec.capacity.value_or(kMaxScenarioAgentCount), tables);
-      tables.buckets.back().train = spec.train;
+      tiling.append_counters(spec.capacity.value_or(0), tables);
       continue;
     }
     errors.add_error(spec.name,
-                     "an exit with a capacity or a timetable must be connected on its level, and fit in {} "
-                     "squares of {} m "
+                     "an exit with a capacity must be connected on its level, and fit in {} squares of {} m "
                      "with the ways between its parts; draw only its entrance, or one exit for each part",
                      kMaxTileCount, kExitTileMm / 1000.0);
   }

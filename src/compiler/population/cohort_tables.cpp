@@ -3,9 +3,6 @@
 #include <cmath>
 #include <numeric>
 
-#include "compiler/carriers/carrier_compiler.h"
-#include "compiler/population/baseline_ids.h"
-
 namespace throng {
 namespace {
 
@@ -61,7 +58,7 @@ std::vector<double> compute_symmetric_quantiles(double low, double high,
 }
 
 std::vector<double> compute_quantiles(const Distribution& distribution) {
-  const auto& [kind, center, spread, min, max, curve] = distribution;
+  const auto& [kind, center, spread, min, max] = distribution;
   if (kind == Distribution::Kind::kConstant) return {center};
   if (kind == Distribution::Kind::kUniform && min < max) return {min, max};
   if (spread == 0 || min == max) return {std::clamp(center, min, max)};
@@ -96,30 +93,20 @@ class QuantileTableBuilder {
 
   /// The table of `distribution` times `scale`; equal requests share one.
   QuantileTable add_table(const Distribution& distribution, double scale) {
-    const auto [entry, is_new] = tables_.try_emplace({distribution, scale});
-    if (!is_new) return entry->second;
-    const auto& curve = distribution.curve;
-    std::vector<double> values;
-    for (const auto& [value, share] : curve) values.push_back(value);
-    if (curve.empty()) values = compute_quantiles(distribution);
-    const QuantileTable table = {static_cast<uint32_t>(quantiles_.size()),
-                                 static_cast<uint32_t>(values.size() - 1), curve.empty() ? 0U : 1U};
-    for (const double value : values) quantiles_.push_back(static_cast<int32_t>(std::lround(value * scale)));
-    for (size_t index = 0; index + 1 < curve.size(); ++index)
-      quantiles_.push_back(static_cast<int32_t>(std::min<double>(curve[index].second * 0x1p31, INT32_MAX)));
-    return entry->second = table;
-  }
-
-  /// Sets the departures of `cohort`, and the interval of its births.
-  void set_departure(const Distribution& departure, Cohort& cohort) {
-    const QuantileTable table = cohort.departure_ticks = add_table(departure, kTicksPerSecond);
-    cohort.start = quantiles_[table.first];
-    cohort.end = quantiles_[table.first + table.interval_count];
+    const auto& [kind, center, spread, min, max] = distribution;
+    const auto [entry, is_new] = tables_.try_emplace({kind, center, spread, min, max, scale});
+    if (is_new) {
+      const std::vector<double> values = compute_quantiles(distribution);
+      entry->second = {static_cast<uint32_t>(quantiles_.size()), static_cast<uint32_t>(values.size() - 1)};
+      for (const double value : values)
+        quantiles_.push_back(static_cast<int32_t>(std::lround(value * scale)));
+    }
+    return entry->second;
   }
 
  private:
   std::vector<int32_t>& quantiles_;
-  std::map<std::pair<Distribution, double>, QuantileTable> tables_;
+  std::map<std::tuple<Distribution::Kind, double, double, double, double, double>, QuantileTable> tables_;
 };
 
 }  // namespace
@@ -129,13 +116,13 @@ const CohortSpec& get_cohort_spec(const Scenario& scenario, uint32_t cohort) {
                                          : scenario.sources[cohort - scenario.groups.size()];
 }
 
-CohortTables build_cohort_tables(const Scenario& scenario, const HouseholdPlan& plan) {
+CohortTables build_cohort_tables(const Scenario& scenario) {
   CohortTables tables;
   QuantileTableBuilder quantiles(tables.quantiles);
   std::vector<uint32_t> all_exits(scenario.exits.size());
   std::iota(all_exits.begin(), all_exits.end(), 0);
   tables.exit_sets.add_set(all_exits);
-  EntityId next_id = plan.get_id_count();
+  EntityId next_id = 0;
   for (uint32_t index = 0; index < scenario.groups.size() + scenario.sources.size(); ++index) {
     const CohortSpec& spec = get_cohort_spec(scenario, index);
     const ProfileSpec& profile = scenario.profiles[spec.profile];
@@ -150,36 +137,24 @@ CohortTables build_cohort_tables(const Scenario& scenario, const HouseholdPlan& 
         .radius_mm = quantiles.add_table(profile.radius, kMillimetresPerMetre),
         .start_delay_ticks = quantiles.add_table(spec.start_delay, kTicksPerSecond),
         .first_via = static_cast<uint32_t>(tables.vias.size()),
+        .via_count = static_cast<uint32_t>(spec.via.size()),
         .exit_set = spec.exits.empty() ? 0 : tables.exit_sets.add_set(spec.exits),
         .uninformed_share = static_cast<float>(profile.uninformed_share),
-        .is_step_free = profile.is_step_free ? 1U : 0U,
-        .train = spec.train,
-        .per_arrival = spec.per_arrival,
     });
-    cohort.fallback_exit_set = spec.has_fallback ? 0 : cohort.exit_set;
     cohort.max_radius_mm = tables.quantiles[cohort.radius_mm.first + cohort.radius_mm.interval_count];
-    if (spec.departure) quantiles.set_departure(*spec.departure, cohort);
-    for (const ViaSpec& via : spec.via) tables.vias.push_back({via.zone, via.until.value_or(kNoTick)});
-    if (spec.shuttle != kNoIndex) {
-      for (uint32_t stop = find_first_stop(scenario, spec.shuttle);
-           const uint32_t zone : scenario.shuttles[spec.shuttle].stops)
-        tables.vias.push_back({zone, kNoTick, stop++});
+    if (spec.departure) {
+      const QuantileTable table = cohort.departure_ticks =
+          quantiles.add_table(*spec.departure, kTicksPerSecond);
+      cohort.start = tables.quantiles[table.first];
+      cohort.end = tables.quantiles[table.first + table.interval_count];
     }
-    cohort.via_count = static_cast<uint32_t>(tables.vias.size()) - cohort.first_via;
+    for (const ViaSpec& via : spec.via) tables.vias.push_back({via.zone, via.until.value_or(kNoTick)});
     next_id += spec.count;
   }
   for (const VehicleFlowSpec& flow : scenario.vehicles) {
     tables.cohorts.push_back({Cohort::Kind::kVehicleFlow, next_id, flow.count, flow.start, flow.end});
     next_id += flow.count;
   }
-  for (const auto& [index, households, counts] : plan.get_cohorts()) {
-    Cohort& cohort = tables.cohorts[index];
-    cohort.count = counts.count;
-    cohort.is_households = 1;
-    cohort.zone = counts.zone;
-    quantiles.set_departure(households->departure, cohort);
-  }
-  keep_baseline_ids(scenario, tables.cohorts);
   return tables;
 }
 

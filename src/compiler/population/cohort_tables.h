@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "compiler/households/household_plan.h"
 #include "compiler/index_sets.h"
 #include "scenario/scenario.h"
 #include "world/population.h"
@@ -21,7 +20,7 @@ struct CohortTables {
   }
 };
 
-CohortTables build_cohort_tables(const Scenario& scenario, const HouseholdPlan& plan = {});
+CohortTables build_cohort_tables(const Scenario& scenario);
 
 /// The group or source with the index `cohort`.
 const CohortSpec& get_cohort_spec(const Scenario& scenario, uint32_t cohort);

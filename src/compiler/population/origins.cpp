@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "base/hash.h"
 #include "compiler/disjoint_sets.h"
@@ -41,19 +40,6 @@ Point2 locate_beside_wall(const Edge& edge, double along_mm, double offset_mm) {
                         edge.start.y + y * along_mm + x * offset_mm);
 }
 
-/// Keeps `count` of the points of `origins`, within the bounds of `request`.
-void choose_origins(const OriginRequest& request, size_t count, FoundOrigins& origins) {
-  const std::vector<Point2> points = std::exchange(origins.points, {});
-  count = std::min<size_t>({std::max<size_t>(request.min_count, count), points.size(), request.max_count});
-  origins.outcome.count = static_cast<uint32_t>(count);
-  for (uint32_t index = 0; index < count; ++index) {
-    // A random point of each share of the samples, since the two sides of a street may alternate.
-    const size_t first = index * points.size() / count;
-    const size_t size = (index + 1) * points.size() / count - first;
-    origins.points.push_back(points[first + mix_bits(request.first_id + index + 1) % size]);
-  }
-}
-
 }  // namespace
 
 OriginFinder::OriginFinder(const Scenario& scenario, const Mesh& mesh, const Reachability& reachability,
@@ -76,11 +62,13 @@ bool OriginFinder::has_room(const Point2& point, int32_t radius_mm) const {
   return is_free;
 }
 
-std::vector<Point2> OriginFinder::sample_walls(const OriginRequest& request, double pitch_mm) const {
-  const int32_t radius_mm = request.radius_mm;
+std::vector<OriginFinder::Candidate> OriginFinder::sample_walls(const PackingRequest& request,
+                                                                double pitch_mm) const {
+  const auto radius_mm = static_cast<int32_t>(request.get_radius_mm());
   const Box2 box = request.box.get_grown(radius_mm + kOriginGapMm);
   std::vector<Point2> points;
-  double remaining_mm = pitch_mm * static_cast<double>(mix_bits(request.sample_key + 1) >> 32) * 0x1p-32;
+  // The first distance differs between sources, so that those with one area get different points.
+  double remaining_mm = pitch_mm * static_cast<double>(mix_bits(request.cohort_index + 1) >> 32) * 0x1p-32;
   mesh_.visit_cells(level_, box, [&](uint32_t cell) {
     for (const Edge& edge : mesh_.get_edges(cell)) {
       if (!edge.is_wall()) continue;
@@ -90,31 +78,14 @@ std::vector<Point2> OriginFinder::sample_walls(const OriginRequest& request, dou
       remaining_mm -= last_mm - first_mm;
     }
   });
-  return points;
-}
-
-FoundOrigins OriginFinder::filter_samples(const OriginRequest& request,
-                                          std::span<const Point2> samples) const {
-  FoundOrigins origins;
-  size_t unreachable_count = 0;
-  for (size_t index = 0; const bool is_inside : request.locate(samples)) {
-    const Point2& point = samples[index++];
+  std::vector<Candidate> candidates;
+  for (size_t index = 0; const bool is_inside : locate_points(*request.area, points)) {
+    const Point2& point = points[index++];
     const uint32_t cell = is_inside ? mesh_.find_cell(level_, point) : kNoIndex;
-    if (cell == kNoIndex || mesh_.is_in_exit(cell, exit_count_) || !has_room(point, request.radius_mm))
-      continue;
-    if (reachability_.reaches_exit(cell, request.cohort_index)) {
-      origins.points.push_back(point);
-    } else {
-      ++unreachable_count;
-      origins.outcome.unreachable_point = point;
-    }
+    if (cell != kNoIndex && !mesh_.is_in_exit(cell, exit_count_) && has_room(point, radius_mm))
+      candidates.push_back({point, cell});
   }
-  if (unreachable_count > 0) {
-    origins.outcome.unreachable_share = static_cast<double>(unreachable_count) /
-                                        static_cast<double>(unreachable_count + origins.points.size());
-  }
-  remove_carriageway_points(origins.points);
-  return origins;
+  return candidates;
 }
 
 void OriginFinder::remove_carriageway_points(std::vector<Point2>& points) const {
@@ -136,44 +107,37 @@ void OriginFinder::remove_carriageway_points(std::vector<Point2>& points) const 
   });
 }
 
-FoundOrigins OriginFinder::find_wall_origins(const OriginRequest& request) const {
-  const double min_pitch_mm = 2 * request.radius_mm + kOriginGapMm;
+Packing OriginFinder::find_origins(const PackingRequest& request) const {
+  const auto radius_mm = static_cast<int32_t>(request.get_radius_mm());
+  const double min_pitch_mm = 2 * radius_mm + kOriginGapMm;
   for (double pitch_mm = kMaxOriginSpacingMm / 4;; pitch_mm = std::max(pitch_mm / 3, min_pitch_mm)) {
-    FoundOrigins origins = filter_samples(request, sample_walls(request, pitch_mm));
-    const size_t count = origins.points.size();
-    if (count < std::max<size_t>(request.min_count, kMinWallSampleCount) && pitch_mm > min_pitch_mm) continue;
-    choose_origins(request, static_cast<size_t>(std::ceil(count * pitch_mm / kMaxOriginSpacingMm)), origins);
-    return origins;
+    Packing::Outcome outcome;
+    std::vector<Point2> points;
+    const std::vector<Candidate> candidates = sample_walls(request, pitch_mm);
+    for (const auto& [point, cell] : candidates) {
+      if (reachability_.reaches_exit(cell, request.cohort_index)) {
+        points.push_back(point);
+      } else {
+        outcome.unreachable_share += 1.0 / static_cast<double>(candidates.size());
+        outcome.unreachable_point = point;
+      }
+    }
+    remove_carriageway_points(points);
+    if (points.size() < std::max<size_t>(request.count, kMinWallSampleCount) && pitch_mm > min_pitch_mm)
+      continue;
+    const auto spread_count = static_cast<size_t>(std::ceil(points.size() * pitch_mm / kMaxOriginSpacingMm));
+    outcome.count = std::min<size_t>(
+        {std::max<size_t>(request.count, spread_count), points.size(), request.cohort->count});
+    Packing packing = {{outcome}};
+    for (uint32_t index = 0; index < outcome.count; ++index) {
+      // A random point of each share of the samples, since the two sides of a street may alternate.
+      const size_t first = index * points.size() / outcome.count;
+      const size_t size = (index + 1) * points.size() / outcome.count - first;
+      const Point2& point = points[first + mix_bits(request.cohort->first_id + index + 1) % size];
+      packing.runs.push_back({point, point, index, static_cast<uint16_t>(request.cohort_index)});
+    }
+    return packing;
   }
-}
-
-FoundOrigins OriginFinder::find_open_origins(const OriginRequest& request) const {
-  const Box2& box = request.box;
-  const double size_mm2 = (box.max.x - box.min.x + 1.0) * (box.max.y - box.min.y + 1.0);
-  const auto pitch_mm = static_cast<int32_t>(std::max<double>(
-      std::min(std::sqrt(size_mm2 / (kMinWallSampleCount + 2.0 * request.min_count)), kMaxOriginSpacingMm),
-      2 * request.radius_mm + kOriginGapMm));
-  std::vector<Point2> samples;
-  for (int32_t y = box.min.y + (box.max.y - box.min.y) % pitch_mm / 2; y <= box.max.y; y += pitch_mm) {
-    for (int32_t x = box.min.x + (box.max.x - box.min.x) % pitch_mm / 2; x <= box.max.x; x += pitch_mm)
-      samples.push_back({x, y});
-  }
-  FoundOrigins origins = filter_samples(request, samples);
-  choose_origins(request, origins.points.size(), origins);
-  return origins;
-}
-
-uint32_t count_required_origins(const Population& population, const Cohort& cohort, uint32_t person_count) {
-  const int32_t middle_ticks = population.sample_table(cohort.departure_ticks, uint64_t{3} << 62) -
-                               population.sample_table(cohort.departure_ticks, uint64_t{1} << 62);
-  const double share = std::max(kBirthIntervalTicks / (2.0 * middle_ticks + 1), 1.0 / kMaxOriginPersonCount);
-  return static_cast<uint32_t>(std::ceil(person_count * std::min(share, 1.0)));
-}
-
-uint64_t find_scattering_multiplier(uint32_t count) {
-  auto multiplier = static_cast<uint32_t>(count * 0.618);
-  while (std::gcd(multiplier, count) != 1) ++multiplier;
-  return multiplier;
 }
 
 void assign_origin_phases(std::span<SpawnPoint> points, const Population& population, ThreadPool& pool) {

@@ -1,13 +1,11 @@
 #include "compiler/population/placement.h"
 
 #include <array>
+#include <numeric>
 
 #include "base/parallel.h"
 #include "base/units.h"
-#include "compiler/carriers/carrier_compiler.h"
 #include "compiler/checks/mistake_checks.h"
-#include "compiler/households/walker_origins.h"
-#include "compiler/population/baseline_ids.h"
 #include "compiler/population/cohort_tables.h"
 #include "compiler/population/origins.h"
 #include "compiler/population/row_packing.h"
@@ -19,6 +17,8 @@ namespace {
 
 /// Up to this share of an area may be cut off from the exits, as hollow columns and courtyards are.
 constexpr double kMaxUnreachableShare = 0.25;
+/// A source has enough spawn points when each has this long from one birth to the next.
+constexpr double kBirthIntervalTicks = 40;
 /// A slow source still gets a point for each such area, up to a limit, so that its births are spread out.
 constexpr double kSpawnPointAreaM2 = 2;
 constexpr double kMaxSpreadPointCount = 256;
@@ -34,11 +34,6 @@ constexpr uint32_t kMaxBlockEntityCount = 1024;
 void set_spawn_point_counts(const CohortSpec& source, size_t source_count, PackingRequest& request) {
   const double limit =
       std::clamp(kTotalSpreadPointCount / source_count, kMinSpreadPointCount, kMaxSpreadPointCount);
-  if (source.train != kNoIndex) {
-    // Each point has a birth at every arrival.
-    request.min_count = request.count = std::min(source.per_arrival, static_cast<uint32_t>(limit));
-    return;
-  }
   const double for_rate = source.count * kBirthIntervalTicks / (source.end - source.start + 1);
   const double for_spread = std::min(measure_area(source.area) / kSpawnPointAreaM2, limit);
   const auto round_count = [&](double count) {
@@ -46,6 +41,14 @@ void set_spawn_point_counts(const CohortSpec& source, size_t source_count, Packi
   };
   request.min_count = round_count(for_rate);
   request.count = round_count(std::max(for_rate, for_spread));
+}
+
+/// The origins that `cohort` needs, so that none delays its births at the rate of the middle half.
+uint32_t count_required_origins(const Population& population, const Cohort& cohort) {
+  const int32_t middle_ticks = population.sample_table(cohort.departure_ticks, uint64_t{3} << 62) -
+                               population.sample_table(cohort.departure_ticks, uint64_t{1} << 62);
+  const double share = std::max(kBirthIntervalTicks / (2.0 * middle_ticks + 1), 1.0 / kMaxOriginPersonCount);
+  return static_cast<uint32_t>(std::ceil(cohort.count * std::min(share, 1.0)));
 }
 
 /// Calls `visit(run, index in the run, position)` for each position of `runs`, as seed 0 gives it.
@@ -58,22 +61,11 @@ void visit_positions(std::span<const PlacementRun> runs, uint32_t level, const V
   }
 }
 
-/// The origins of a source, with one outcome and a run for each.
-Packing pack_origins(const OriginFinder& finder, const PackingRequest& request) {
-  const auto [points, outcome] = finder.find_wall_origins(
-      {.cohort_index = request.cohort_index,
-       .radius_mm = static_cast<int32_t>(request.get_radius_mm()),
-       .box = request.box,
-       .locate = [&](std::span<const Point2> samples) { return locate_points(*request.area, samples); },
-       .min_count = request.count,
-       .max_count = request.cohort->count,
-       .sample_key = request.cohort_index,
-       .first_id = request.cohort->get_agent_id(0)});
-  Packing packing = {{outcome}};
-  for (uint32_t index = 0; index < points.size(); ++index)
-    packing.runs.push_back(
-        {points[index], points[index], index, static_cast<uint16_t>(request.cohort_index)});
-  return packing;
+/// A multiplier near `count` times the golden ratio that permutes the residues modulo `count`.
+uint64_t find_scattering_multiplier(uint32_t count) {
+  auto multiplier = static_cast<uint32_t>(count * 0.618);
+  while (std::gcd(multiplier, count) != 1) ++multiplier;
+  return multiplier;
 }
 
 /// Places the cohorts of one level.
@@ -99,8 +91,7 @@ class LevelPlacer {
       const PackingRequest request{index, &population_.cohorts[index], &spec.area,
                                    compute_area_box(spec.area), spec.count};
       if (spec.departure) {
-        residents.emplace_back(request).count =
-            count_required_origins(population_, *request.cohort, spec.count);
+        residents.emplace_back(request).count = count_required_origins(population_, *request.cohort);
       } else if (request.cohort->kind == Cohort::Kind::kSource) {
         set_spawn_point_counts(spec, scenario_.sources.size(), sources.emplace_back(request));
       } else if (spec.positions.empty()) {
@@ -125,9 +116,7 @@ class LevelPlacer {
   }
 
   std::vector<PlacementRun> runs;
-  /// Before place_cohorts, it may have the origins of households.
   std::vector<SpawnPoint> spawn_points;
-  uint32_t first_source_row = 0;
 
  private:
   using Requests = std::span<const PackingRequest>;
@@ -295,7 +284,7 @@ class LevelPlacer {
     const OriginFinder finder(scenario_, mesh_, reachability_, carriageways_, level_);
     std::vector<Packing> packings(requests.size());
     pool.run_loop(requests.size(),
-                  [&](size_t index, size_t) { packings[index] = pack_origins(finder, requests[index]); });
+                  [&](size_t index, size_t) { packings[index] = finder.find_origins(requests[index]); });
     for (size_t index = 0; index < requests.size(); ++index) {
       if (packings[index].runs.empty()) {
         sources.push_back(requests[index]);
@@ -350,7 +339,7 @@ class LevelPlacer {
               (run.first_id + index) * find_scattering_multiplier(point.index_stride) % point.index_stride;
           point.birth_count = (request->cohort->count - point.first_index - 1) / point.index_stride + 1;
           const CohortSpec& spec = get_cohort_spec(scenario_, run.cohort);
-          point.row = spec.departure ? first_source_row + run.cohort - scenario_.groups.size() : kNoIndex;
+          point.row = spec.departure ? run.cohort - scenario_.groups.size() : kNoIndex;
           if (point.is_origin() && point.first_index == 0 && point.birth_count > kMaxOriginPersonCount) {
             errors_.add_error(spec.name,
                               "its area has room for {} origins, which hold at most {} people each",
@@ -400,31 +389,21 @@ void add_block_item(const PlacementBlock& item, std::vector<PlacementBlock>& blo
 
 }  // namespace
 
-void add_placement_sections(const Scenario& scenario, const HouseholdPlan& plan, const Mesh& mesh,
-                            const Population& population, WorldFileWriter& writer, CompileErrors& errors,
-                            ThreadPool& pool) {
+void add_placement_sections(const Scenario& scenario, const Mesh& mesh, const Population& population,
+                            WorldFileWriter& writer, CompileErrors& errors, ThreadPool& pool) {
   // After a fault in the mesh, missing routes are a consequence and not worth reporting.
-  const Carriers carriers(writer.get_view());
-  const Reachability reachability(mesh, population, carriers, errors.has_errors(), pool);
-  check_shuttle_exits(scenario, carriers, reachability, errors);
+  const Reachability reachability(mesh, population, errors.has_errors(), pool);
   std::vector<std::vector<uint32_t>> level_cohorts(scenario.levels.size());
   std::vector<double> costs(scenario.levels.size());
   for (uint32_t index = 0; index < scenario.groups.size() + scenario.sources.size(); ++index) {
     const Cohort& cohort = population.cohorts[index];
-    if (cohort.count > 0 && cohort.is_households == 0) level_cohorts[cohort.level].push_back(index);
+    if (cohort.count > 0) level_cohorts[cohort.level].push_back(index);
     costs[cohort.level] += cohort.count;
   }
   const Carriageways carriageways(writer.get_view());
-  std::vector<OriginFinder> finders;
-  for (uint32_t level = 0; level < scenario.levels.size(); ++level)
-    finders.emplace_back(scenario, mesh, reachability, carriageways, level);
-  WalkerOrigins walkers = place_walker_origins(scenario, plan, mesh, population, finders, errors, pool);
-  std::vector<HouseholdRow> rows = plan.list_household_rows();
   std::vector<LevelPlacer> placers;
   for (uint32_t level = 0; level < scenario.levels.size(); ++level) {
     placers.emplace_back(scenario, mesh, population, reachability, carriageways, errors, level);
-    placers.back().spawn_points = std::move(walkers.points[level]);
-    placers.back().first_source_row = static_cast<uint32_t>(rows.size());
   }
   run_nested_tasks(pool, costs, [&](size_t level, ThreadPool& level_pool) {
     placers[level].place_cohorts(level_cohorts[level], level_pool);
@@ -436,7 +415,7 @@ void add_placement_sections(const Scenario& scenario, const HouseholdPlan& plan,
   std::vector<StartPoint> starts;
   for (uint32_t level = 0; level < scenario.levels.size(); ++level) {
     const int32_t z = scenario.levels[level].elevation_mm;
-    for (const PlacementRun& run : renumber_runs(std::move(placers[level].runs), population.cohorts)) {
+    for (const PlacementRun& run : placers[level].runs) {
       add_block_item({run.get_box(z), run.count, static_cast<uint32_t>(runs.size()), 1, 0}, blocks);
       runs.push_back(run);
       starts.push_back({run.cohort, mesh.find_cell(level, run.start), run.start});
@@ -449,11 +428,10 @@ void add_placement_sections(const Scenario& scenario, const HouseholdPlan& plan,
     }
   }
   if (!errors.has_errors()) check_targets(scenario, reachability, starts, errors);
-  for (const Cohort& cohort : population.cohorts.subspan(scenario.groups.size(), scenario.sources.size())) {
-    const uint32_t count = cohort.get_end_id() - cohort.first_id;
-    rows.push_back({cohort.get_agent_id(0), count, count});
-  }
-  if (!walkers.agent_ids.empty()) writer.add_section(kOriginAgentIdsSection, std::move(walkers.agent_ids));
+  // Each source is one row.
+  std::vector<OriginRow> rows;
+  for (const Cohort& cohort : population.cohorts.subspan(scenario.groups.size(), scenario.sources.size()))
+    rows.push_back({cohort.first_id, cohort.count});
   writer.add_section(kOriginRowsSection, rows);
   writer.add_section(kPlacementRunsSection, std::move(runs));
   writer.add_section(kSpawnPointsSection, std::move(spawn_points));

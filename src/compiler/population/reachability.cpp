@@ -2,7 +2,6 @@
 
 #include <map>
 #include <set>
-#include <utility>
 
 #include "compiler/disjoint_sets.h"
 #include "routing/route_graph.h"
@@ -60,56 +59,20 @@ void mark_predecessors(std::span<const std::vector<RestrictedPortal>> incoming, 
   }
 }
 
-/// What the routes of a cohort depend on.
-struct RouteClass {
-  uint32_t min_gap_mm = 0;
-  uint32_t exit_set = 0;
-  bool takes_lifts = false;
-  /// In Carriers::services, or kNoIndex.
-  uint32_t shuttle = kNoIndex;
-
-  auto operator<=>(const RouteClass&) const = default;
-};
-
-RouteClass classify_cohort(const Population& population, const Carriers& carriers, const Cohort& cohort) {
-  const std::span<const Via> vias = population.get_vias(cohort);
-  const bool has_shuttle = !carriers.stops.empty() && !vias.empty() && vias.back().is_stop();
-  return {compute_min_gap_mm(cohort.max_radius_mm), cohort.exit_set,
-          cohort.is_step_free != 0 && carriers.lift_count > 0,
-          has_shuttle ? carriers.stops[vias.back().stop].service : kNoIndex};
-}
-
-/// A ride from a component of a stop to that of the first alighting point.
-struct Ride {
-  uint32_t service = 0;
-  RestrictedPortal portal;
-};
-
-std::vector<Ride> list_rides(const Carriers& carriers, std::span<const uint32_t> components,
-                             std::span<const std::set<uint32_t>> zone_components) {
-  std::vector<Ride> rides;
-  for (const CarrierStop& stop : carriers.stops) {
-    const std::span<const AlightingPoint> points = carriers.get_points(carriers.services[stop.service]);
-    if (points.empty()) continue;
-    for (const uint32_t component : zone_components[stop.zone])
-      rides.push_back({stop.service, {component, components[points.front().cell], UINT32_MAX}});
-  }
-  return rides;
-}
-
 }  // namespace
 
-Reachability::Reachability(const Mesh& mesh, const Population& population, const Carriers& carriers,
-                           bool is_unrestricted, ThreadPool& pool) {
-  std::map<RouteClass, uint32_t> classes;
+Reachability::Reachability(const Mesh& mesh, const Population& population, bool is_unrestricted,
+                           ThreadPool& pool) {
+  // By the minimum gap and the exit set.
+  std::map<std::pair<uint32_t, uint32_t>, uint32_t> classes;
   for (const Cohort& cohort : population.cohorts) {
-    const RouteClass key = classify_cohort(population, carriers, cohort);
-    min_gaps_mm_.push_back(key.min_gap_mm);
+    const std::pair key(compute_min_gap_mm(cohort.max_radius_mm), cohort.exit_set);
+    min_gaps_mm_.push_back(key.first);
     cohort_classes_.push_back(classes.try_emplace(key, classes.size()).first->second);
   }
   if (classes.empty()) return;
   DisjointSets sets(mesh.cells.size());
-  const std::vector<RestrictedPortal> passages = unite_cells(mesh, classes.rbegin()->first.min_gap_mm, sets);
+  const std::vector<RestrictedPortal> passages = unite_cells(mesh, classes.rbegin()->first.first, sets);
   components_ = sets.number_sets();
   std::vector<std::vector<RestrictedPortal>> incoming(
       components_.empty() ? 0 : std::ranges::max(components_) + 1);
@@ -119,36 +82,23 @@ Reachability::Reachability(const Mesh& mesh, const Population& population, const
     outgoing_[components_[from]].push_back({components_[to], components_[from], gap_mm});
     incoming[components_[to]].push_back({components_[from], components_[to], gap_mm});
   }
-  const size_t exit_count = population.get_exits(0).size();
-  size_t area_count = exit_count;
-  for (const CarrierStop& stop : carriers.stops)
-    area_count = std::max(area_count, exit_count + stop.zone + 1);
-  std::vector<std::set<uint32_t>> area_components(area_count);
+  std::vector<std::set<uint32_t>> exit_components(population.get_exits(0).size());
   for (uint32_t cell = 0; cell < mesh.cells.size(); ++cell) {
     for (const uint32_t area : mesh.get_areas(cell)) {
       component_areas_[components_[cell]].insert(area);
-      if (area < area_count) area_components[area].insert(components_[cell]);
+      if (area < exit_components.size()) exit_components[area].insert(components_[cell]);
     }
   }
-  const std::vector<Ride> rides =
-      list_rides(carriers, components_, std::span(area_components).subspan(exit_count));
-  for (const auto& [service, ride] : rides) outgoing_[ride.from].push_back({ride.to, ride.from, ride.gap_mm});
   reaches_exit_.assign(classes.size(), std::vector<bool>(incoming.size(), is_unrestricted));
-  const std::vector<std::pair<RouteClass, uint32_t>> entries(classes.begin(), classes.end());
+  const std::vector<std::pair<std::pair<uint32_t, uint32_t>, uint32_t>> entries(classes.begin(),
+                                                                                classes.end());
   pool.run_loop(entries.size(), [&](size_t index, size_t) {
-    const RouteClass& routes = entries[index].first;
-    std::vector<bool>& is_reached = reaches_exit_[entries[index].second];
+    const auto [min_gap_mm, exit_set] = entries[index].first;
     std::vector<uint32_t> targets;
-    for (const uint32_t exit : population.get_exits(routes.exit_set)) {
-      targets.insert(targets.end(), area_components[exit].begin(), area_components[exit].end());
+    for (const uint32_t exit : population.get_exits(exit_set)) {
+      targets.insert(targets.end(), exit_components[exit].begin(), exit_components[exit].end());
     }
-    while (!targets.empty()) {
-      mark_predecessors(incoming, routes.min_gap_mm, std::exchange(targets, {}), is_reached);
-      for (const auto& [service, ride] : rides) {
-        const bool is_taken = service < carriers.lift_count ? routes.takes_lifts : service == routes.shuttle;
-        if (is_taken && is_reached[ride.to] && !is_reached[ride.from]) targets.push_back(ride.from);
-      }
-    }
+    mark_predecessors(incoming, min_gap_mm, std::move(targets), reaches_exit_[entries[index].second]);
   });
 }
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "base/thread_pool.h"
-#include "world/carriers.h"
 #include "world/mesh.h"
 #include "world/population.h"
 
@@ -19,13 +18,11 @@ struct RestrictedPortal {
 };
 
 /// The cells from which each pedestrian cohort has a route to one of its exits while nothing is closed.
-/// As in routing, escalators are one-way, and a gap between walls must be wide enough for the body. A route
-/// may take the lifts or the shuttle of the cohort.
+/// As in routing, escalators are one-way, and a gap between walls must be wide enough for the body.
 class Reachability {
  public:
   /// With `is_unrestricted`, every cell has a route.
-  Reachability(const Mesh& mesh, const Population& population, const Carriers& carriers, bool is_unrestricted,
-               ThreadPool& pool);
+  Reachability(const Mesh& mesh, const Population& population, bool is_unrestricted, ThreadPool& pool);
 
   bool reaches_exit(uint32_t cell, uint32_t cohort) const {
     return reaches_exit_[cohort_classes_[cohort]][components_[cell]];
@@ -44,7 +41,7 @@ class Reachability {
  private:
   /// For each cell, its set of cells within which everybody can walk in both directions.
   std::vector<uint32_t> components_;
-  /// Cohorts with equal exits, radius and carriers are in one class.
+  /// Cohorts with equal exits and radius are in one class.
   std::vector<uint32_t> cohort_classes_;
   std::vector<uint32_t> min_gaps_mm_;
   /// By component: the portals out of it, each reversed, and its exits and zones.

@@ -4,20 +4,12 @@
 #include <map>
 #include <numeric>
 #include <optional>
-#include <unordered_set>
 
-#include "compiler/carriers/carrier_compiler.h"
-#include "compiler/hazards/hazard_stop_lines.h"
-#include "compiler/households/car_origins.h"
-#include "compiler/roads/contraflow_plans.h"
-#include "compiler/roads/network_concatenation.h"
-#include "compiler/roads/network_transfers.h"
 #include "compiler/roads/road_bypasses.h"
 #include "compiler/roads/road_control.h"
 #include "compiler/roads/road_cycles.h"
 #include "compiler/roads/road_dissection.h"
 #include "compiler/roads/road_flows.h"
-#include "compiler/roads/road_pieces.h"
 #include "compiler/roads/road_route_nodes.h"
 #include "compiler/roads/road_sweeps.h"
 #include "world/road_footprint.h"
@@ -71,12 +63,6 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadNetwork& network) {
     std::ranges::transform(network.get_path(lane), std::back_inserter(capsules), make_lane_capsule);
   for (const Junction& junction : network.junctions) append_junction_capsules(network, junction, capsules);
   for (const VehicleFlow& flow : network.flows) capsules.push_back({{flow.position}, 1});
-  if (network.networks.empty()) return capsules;
-  // The networks share most of their lanes.
-  std::unordered_set<std::string> distinct;
-  std::erase_if(capsules, [&](const RoadFootprint::Capsule& capsule) {
-    return !distinct.emplace(view_as_text(view_array_bytes(std::span(&capsule, 1)))).second;
-  });
   return capsules;
 }
 
@@ -103,7 +89,6 @@ RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& 
   RoadArrays arrays;
   ConditionBuilder conditions(layout, arrays);
   add_street_network(layout, movements, conditions, pool, arrays);
-  add_road_pieces(layout, movements, arrays);
   add_restricted_nodes(layout, movements, arrays);
   mark_feeders(movements, pool, arrays);
   add_small_rings(layout, arrays);
@@ -132,26 +117,6 @@ std::vector<bool> find_routed_nodes(const RoadNetwork& network, const RoadRouteG
   return has_route;
 }
 
-/// `is_node_routed` is the result of find_routed_nodes for `destination`.
-bool has_flow_route(const RoadNetwork& network, const VehicleFlow& flow, uint32_t destination,
-                    const std::vector<bool>& is_node_routed) {
-  return std::ranges::any_of(network.get_origins(flow), [&](const VehicleOrigin& origin) {
-    return find_open_arrival(network, {}, destination, origin.street, origin.offset_mm, origin.offset_mm) !=
-               nullptr ||
-           std::ranges::any_of(network.streets[origin.street].movements.select_from(network.movements),
-                               [&](const Movement& movement) { return is_node_routed[movement.to_node]; });
-  });
-}
-
-/// By flow: whether it has a route to `destination` while everything is open.
-std::vector<bool> find_flows_routed_to(const RoadNetwork& network, uint32_t destination) {
-  const std::vector<bool> is_node_routed = find_routed_nodes(network, RoadRouteGraph(network), destination);
-  std::vector<bool> has_route;
-  for (const VehicleFlow& flow : network.flows)
-    has_route.push_back(has_flow_route(network, flow, destination, is_node_routed));
-  return has_route;
-}
-
 /// By flow: whether it has a route while everything is open.
 std::vector<bool> find_routed_flows(const RoadNetwork& network, ThreadPool& pool) {
   const RoadRouteGraph graph(network);
@@ -162,30 +127,32 @@ std::vector<bool> find_routed_flows(const RoadNetwork& network, ThreadPool& pool
   pool.run_loop(destination_flows.size(), [&](size_t destination, size_t) {
     if (destination_flows[destination].empty()) return;
     const std::vector<bool> is_node_routed = find_routed_nodes(network, graph, destination);
+    const auto is_routed = [&](const VehicleOrigin& origin) {
+      return find_open_arrival(network, {}, destination, origin.street, origin.offset_mm, origin.offset_mm) !=
+                 nullptr ||
+             std::ranges::any_of(network.streets[origin.street].movements.select_from(network.movements),
+                                 [&](const Movement& movement) { return is_node_routed[movement.to_node]; });
+    };
     for (const uint32_t flow : destination_flows[destination])
-      has_route[flow] = has_flow_route(network, network.flows[flow], destination, is_node_routed) ? 1 : 0;
+      has_route[flow] = std::ranges::any_of(network.get_origins(network.flows[flow]), is_routed) ? 1 : 0;
   });
   return {has_route.begin(), has_route.end()};
 }
 
 void check_routes(const RoadMap& map, const RoadNetwork& network, CompileErrors& errors, ThreadPool& pool) {
   const Scenario& scenario = map.scenario;
-  for (const uint32_t exit : map.endpoints.unentered_parking_exits)
-    errors.add_error(scenario.exits[exit].name, "no road leads into the exit, which has 'parking'");
-  errors.throw_if_any();
   const std::vector<bool> has_route = find_routed_flows(network, pool);
-  for (size_t index = 0; index < scenario.vehicles.size(); ++index) {
+  for (size_t index = 0; index < network.flows.size(); ++index) {
     for (const uint32_t exit : scenario.vehicles[index].exits) {
-      if (scenario.exits[exit].admits_vehicles()) continue;
-      errors.add_error(scenario.vehicles[index].name,
-                       "exit '{}' has a capacity, and admits only pedestrians; add 'parking'",
+      if (!scenario.exits[exit].capacity) continue;
+      errors.add_error(scenario.vehicles[index].name, "exit '{}' has a capacity, and admits only pedestrians",
                        scenario.exits[exit].name.id);
     }
-    if (has_route[index] || scenario.vehicles[index].is_households) continue;
+    if (has_route[index]) continue;
     const VehicleFlow& flow = network.flows[index];
     const std::string start = describe_point(scenario, {flow.position.x, flow.position.y});
     std::string ends = start + ", the road point nearest to 'from', into one of its exits";
-    if (std::ranges::any_of(scenario.exits, [](const auto& exit) { return !exit.admits_vehicles(); }))
+    if (std::ranges::any_of(scenario.exits, [](const auto& exit) { return exit.capacity.has_value(); }))
       ends += " (one with a 'capacity' admits only pedestrians)";
     if (scenario.vehicles[index].to) {
       const Point3& end =
@@ -201,127 +168,33 @@ void check_routes(const RoadMap& map, const RoadNetwork& network, CompileErrors&
   }
 }
 
-/// The origins of a flow count in the vehicles' ranges, whether or not a vehicle starts there.
-void remove_flow_origins(std::span<const uint32_t> indices, std::span<VehicleFlow> flows) {
-  for (const uint32_t index : indices) flows[index].origins = {};
-}
-
-/// The extent that `added` has once it is appended to `prefix`.
-NetworkExtent make_network_extent(const RoadArrays& added, const RoadArrays& prefix) {
-  const auto make_slice = [](const auto& earlier, const auto& own) {
-    return RoadSlice{static_cast<uint32_t>(earlier.size()), static_cast<uint32_t>(own.size())};
-  };
-  return {.streets = make_slice(prefix.streets, added.streets),
-          .lanes = make_slice(prefix.lanes, added.lanes),
-          .turns = make_slice(prefix.turns, added.turns),
-          .closables = make_slice(prefix.closables, added.closables),
-          .flows = make_slice(prefix.contraflow_flows, added.flows),
-          .destinations = make_slice(prefix.contraflow_destinations, added.destinations)};
-}
-
-/// `had_route` is find_routed_flows of network 0.
-RoadArrays compile_contraflow_network(const Scenario& scenario, const NetworkPlan& plan,
-                                      const std::vector<bool>& had_route, CompileErrors& errors,
-                                      ThreadPool& pool) {
-  const Scenario reversed = apply_reversals(scenario, plan);
-  CompileErrors own_errors(reversed);
-  try {
-    RoadArrays arrays =
-        compile_roads(RoadMap(reversed, list_home_sites(scenario), own_errors, pool), own_errors, pool);
-    own_errors.throw_if_any();
-    const std::vector<std::string> known_warnings = errors.list_warnings();
-    for (const std::string& warning : own_errors.list_warnings()) {
-      if (std::ranges::find(known_warnings, warning) == known_warnings.end())
-        errors.add_warning(plan.name, "with this contraflow: {}", warning);
-    }
-    // Results name a direction by the line of the scenario.
-    for (RoadPiece& piece : arrays.pieces)
-      piece.directed_road ^=
-          std::ranges::binary_search(plan.reversals, RoadReversal{piece.directed_road / 2, true}) ? 1 : 0;
-    if (arrays.streets.empty()) throw InputError("no street remains between the junctions");
-    const std::vector<bool> has_route = find_routed_flows(arrays.get_view(), pool);
-    std::vector<Point3> lost_positions;
-    for (size_t flow = 0; flow < has_route.size(); ++flow) {
-      const bool is_mode = flow < scenario.vehicles.size() && scenario.vehicles[flow].is_households;
-      if (had_route[flow] && !has_route[flow] && !is_mode)
-        lost_positions.push_back(arrays.flows[flow].position);
-    }
-    if (!lost_positions.empty()) {
-      errors.add_warning(plan.name,
-                         "with this contraflow, {} of the points at which cars can start have no route to "
-                         "their destination, such as {}",
-                         lost_positions.size(),
-                         describe_point(scenario, {lost_positions[0].x, lost_positions[0].y}));
-    }
-    return arrays;
-  } catch (const InputError& error) {
-    throw InputError("{}: with this contraflow: {}", describe_object(scenario, plan.name), error.what());
-  }
-}
-
-/// Appends the networks of `plans` but the first to `arrays`, which is that one. Returns a bound on how far a
-/// change of network moves a vehicle.
-int32_t add_contraflow_networks(const Scenario& scenario, std::span<const NetworkPlan> plans,
-                                CompileErrors& errors, ThreadPool& pool, RoadArrays& arrays) {
-  if (plans.size() == 1) return 0;
-  const std::vector<bool> had_route = find_routed_flows(arrays.get_view(), pool);
-  arrays.networks = {make_network_extent(arrays, {})};
-  int32_t max_transfer_mm = 0;
-  for (uint32_t index = 1; index < plans.size(); ++index) {
-    RoadArrays added = compile_contraflow_network(scenario, plans[index], had_route, errors, pool);
-    arrays.networks.emplace_back(make_network_extent(added, arrays)).parent = plans[index].parent;
-    append_road_network(std::move(added), arrays);
-    max_transfer_mm = std::max(max_transfer_mm, add_network_transfers(index, arrays, pool));
-  }
-  return max_transfer_mm;
-}
-
 }  // namespace
 
 std::vector<bool> find_flows_with_route(const Scenario& scenario, ThreadPool& pool) {
   if (scenario.vehicles.empty()) return {};
   CompileErrors errors(scenario);
-  const RoadArrays arrays =
-      compile_roads(RoadMap(scenario, list_home_sites(scenario), errors, pool), errors, pool);
+  const RoadArrays arrays = compile_roads(RoadMap(scenario, errors, pool), errors, pool);
   return find_routed_flows(arrays.get_view(), pool);
 }
 
-void add_road_sections(const Scenario& scenario, const HouseholdPlan& households, const Hazards& hazards,
-                       CompileErrors& errors, ThreadPool& pool, WorldFileWriter& writer) {
+void add_road_sections(const Scenario& scenario, CompileErrors& errors, ThreadPool& pool,
+                       WorldFileWriter& writer) {
   RoadArrays arrays;
   RoadHeader header;
-  const std::vector<NetworkPlan> plans = plan_contraflows(scenario).networks;
   if (!scenario.vehicles.empty()) {
-    const RoadMap map(scenario, list_home_sites(scenario), errors, pool);
+    const RoadMap map(scenario, errors, pool);
     arrays = compile_roads(map, errors, pool);
-    check_shuttle_roads(scenario, arrays.get_view(), errors);
     check_routes(map, arrays.get_view(), errors, pool);
     errors.throw_if_any();
-    const RoadNetwork network = arrays.get_view();
-    const std::vector<uint32_t> unused_flows = add_car_origin_sections(
-        scenario, households, network,
-        [&](uint32_t destination) { return find_flows_routed_to(network, destination); }, errors, pool,
-        writer);
-    if (plans.size() > 1)
-      RoadFootprint::add_sections(list_capsules(arrays.get_view()), RoadFootprint::Scope::kFirstNetwork,
-                                  writer);
-    remove_flow_origins(unused_flows, arrays.flows);
-    const int32_t max_transfer_mm = add_contraflow_networks(scenario, plans, errors, pool, arrays);
-    for (const NetworkExtent& extent : arrays.networks | std::views::drop(1))
-      remove_flow_origins(unused_flows, std::span(arrays.contraflow_flows).subspan(extent.flows.first));
     if (arrays.destinations.size() > kMaxSearchedDestinationCount)
       add_dissection(RoadRouteGraph(arrays.get_view()), arrays);
     header = compute_road_header(arrays.get_view());
     header.is_left_hand = scenario.driving_side == DrivingSide::kLeft ? 1 : 0;
-    header.max_displacement_mm += max_transfer_mm;
-  } else if (plans.size() > 1) {
-    throw InputError("{}: contraflow: the scenario has no cars", describe_object(scenario, plans[1].name));
   }
-  add_hazard_stop_lines(scenario, hazards, arrays, writer);
   writer.add_section(kRoadHeaderSection, std::vector{header});
   visit_road_sections([&](std::string_view name, const auto& values) { writer.add_section(name, values); },
                       arrays);
-  RoadFootprint::add_sections(list_capsules(arrays.get_view()), RoadFootprint::Scope::kAllNetworks, writer);
+  RoadFootprint::add_sections(list_capsules(arrays.get_view()), writer);
 }
 
 }  // namespace throng

@@ -27,18 +27,11 @@ class EndpointLocator {
     }
   }
 
-  RoadEndpoints locate_flows(std::span<const Point2> home_sites) && {
+  RoadEndpoints locate_flows() && {
     for (const VehicleFlowSpec& flow : scenario_.vehicles) {
       endpoints_.flow_origins.push_back(ensure_position(find_nearest_position(flow.from), true));
-      endpoints_.flow_destinations.push_back(flow.to
-                                                 ? ensure_point_destination(*flow.to, !flow.is_shuttle_leg)
-                                                 : ensure_exit_destination(flow.exits));
-    }
-    const auto households = std::ranges::find_if(scenario_.vehicles, &VehicleFlowSpec::is_households);
-    for (const Point2& site : home_sites) {
-      endpoints_.flow_origins.push_back(ensure_position(find_nearest_position(site), true));
-      endpoints_.flow_destinations.push_back(
-          endpoints_.flow_destinations[households - scenario_.vehicles.begin()]);
+      endpoints_.flow_destinations.push_back(flow.to ? ensure_point_destination(*flow.to)
+                                                     : ensure_exit_destination(flow.exits));
     }
     return std::move(endpoints_);
   }
@@ -66,7 +59,6 @@ class EndpointLocator {
           add_position(offset_mm);
       }
     });
-    if (scenario_.exits[exit].parking) keep_parking_entry(exit, positions);
     return positions;
   }
 
@@ -101,7 +93,7 @@ class EndpointLocator {
   }
 
   bool admits_vehicles_at(uint32_t exit, const Point3& point) const {
-    return scenario_.exits[exit].admits_vehicles() &&
+    return !scenario_.exits[exit].capacity &&
            std::abs(point.z - exit_regions_[exit].elevation_mm) < kVehicleHeightMm;
   }
 
@@ -109,26 +101,6 @@ class EndpointLocator {
     const Point2 plan_point = {point.x, point.y};
     return admits_vehicles_at(exit, point) && exit_regions_[exit].box.intersects({plan_point, plan_point}) &&
            contains_point(ensure_area(exit), plan_point);
-  }
-
-  /// Whether a lane leads into the exit at `position`.
-  bool is_entry(const WayPosition& position) {
-    constexpr int32_t kProbeMm = 500;
-    const Way& way = graph_.ways[position.way];
-    const int32_t offset_mm = std::min(position.offset_mm + kProbeMm, way.get_length_mm());
-    const Point3 ahead = way.center[find_segment(way.center, offset_mm)].compute_point(offset_mm);
-    return !way.is_oneway() || (position.offset_mm > 0 && is_in_exit(position.exit, ahead));
-  }
-
-  /// One counter serves one entry: that of the widest road, and then the one nearest to the exit's middle.
-  void keep_parking_entry(uint32_t exit, std::vector<WayPosition>& positions) {
-    std::erase_if(positions, [&](const WayPosition& position) { return !is_entry(position); });
-    if (positions.empty()) return;
-    positions = {std::ranges::min(positions, {}, [&](const WayPosition& position) {
-      const Point2 point = {position.point.x, position.point.y};
-      return std::tuple(-graph_.ways[position.way].get_half_width_mm(),
-                        compute_squared_distance(point, get_box_center(exit_regions_[exit].box)), point);
-    })};
   }
 
   WayPosition find_nearest_position(const Point2& point) const {
@@ -154,16 +126,12 @@ class EndpointLocator {
     return entry->second;
   }
 
-  /// Without `uses_exits`, an exit at `point` has no effect.
-  uint32_t ensure_point_destination(const Point2& point, bool uses_exits) {
+  uint32_t ensure_point_destination(const Point2& point) {
     WayPosition position = find_nearest_position(point);
-    for (uint32_t exit = 0; uses_exits && exit < scenario_.exits.size() && position.exit == kNoIndex;
-         ++exit) {
+    for (uint32_t exit = 0; exit < scenario_.exits.size() && position.exit == kNoIndex; ++exit) {
       if (is_in_exit(exit, position.point) || is_in_exit(exit, {point.x, point.y, position.point.z}))
         position.exit = exit;
     }
-    if (position.exit != kNoIndex && scenario_.exits[position.exit].parking)
-      return ensure_exit_destination({position.exit});
     const uint32_t fallback = position.exit == kNoIndex ? kNoIndex : ensure_exit_destination({});
     const uint32_t target = ensure_position(position, false);
     const auto [entry, is_new] = point_destinations_.try_emplace(target, endpoints_.destinations.size());
@@ -183,10 +151,8 @@ class EndpointLocator {
     std::vector<uint32_t>& targets =
         endpoints_.destinations.emplace_back(TargetSet{.fallback = fallback}).targets;
     for (const uint32_t exit : exits) {
-      const std::vector<WayPosition> positions = list_exit_positions(exit);
-      for (const WayPosition& position : positions) targets.push_back(ensure_position(position, false));
-      if (positions.empty() && scenario_.exits[exit].parking)
-        endpoints_.unentered_parking_exits.push_back(exit);
+      for (const WayPosition& position : list_exit_positions(exit))
+        targets.push_back(ensure_position(position, false));
     }
     return entry->second;
   }
@@ -209,9 +175,8 @@ std::vector<WayPosition> RoadEndpoints::list_positions() const {
   return positions;
 }
 
-RoadEndpoints locate_endpoints(const Scenario& scenario, std::span<const Point2> home_sites,
-                               const WayGraph& graph) {
-  return EndpointLocator(scenario, graph).locate_flows(home_sites);
+RoadEndpoints locate_endpoints(const Scenario& scenario, const WayGraph& graph) {
+  return EndpointLocator(scenario, graph).locate_flows();
 }
 
 std::vector<bool> find_road_exits(const Scenario& scenario) {

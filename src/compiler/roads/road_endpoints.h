@@ -26,19 +26,16 @@ struct RoadEndpoints {
   std::vector<WayPosition> origins;
   std::vector<WayPosition> targets;
   std::vector<TargetSet> destinations;
-  /// By vehicle flow, and then by home site.
+  /// By vehicle flow.
   std::vector<uint32_t> flow_origins;
   std::vector<uint32_t> flow_destinations;
-  /// The exits of the destinations that have `parking`, and no entry.
-  std::vector<uint32_t> unentered_parking_exits;
 
   /// The origins and the targets.
   std::vector<WayPosition> list_positions() const;
 };
 
 /// `graph` has at least one way.
-RoadEndpoints locate_endpoints(const Scenario& scenario, std::span<const Point2> home_sites,
-                               const WayGraph& graph);
+RoadEndpoints locate_endpoints(const Scenario& scenario, const WayGraph& graph);
 
 /// By exit: whether a road of `scenario` enters it.
 std::vector<bool> find_road_exits(const Scenario& scenario);

@@ -62,8 +62,7 @@ class FlowBuilder {
       arrays.destinations.push_back({slice, targets.exit, targets.fallback});
       for (const ArrivalDraft& draft : arrivals[destination])
         arrays.arrivals.push_back(
-            {draft.street, draft.offset_mm, draft.exit, conditions.add_condition(draft.passed),
-             draft.exit == kNoIndex ? 0 : map_.scenario.exits[draft.exit].parking.value_or(0)});
+            {draft.street, draft.offset_mm, draft.exit, conditions.add_condition(draft.passed)});
     }
   }
 
@@ -145,24 +144,9 @@ class FlowBuilder {
     return drafts;
   }
 
-  /// For a road point from which no path leaves `junction`, as at the end of a contraflow: cars start on a
-  /// street that leaves the junction, or else just before it.
-  void add_adjacent_origin(uint32_t junction, OriginDrafts& drafts) const {
-    auto street = std::ranges::find(streets_, junction, &StreetPlan::start_junction);
-    const bool is_leaving = street != streets_.end();
-    if (!is_leaving) street = std::ranges::find(streets_, junction, &StreetPlan::end_junction);
-    if (street == streets_.end()) return;
-    const int32_t offset_mm = is_leaving ? street->span.begin_mm : street->span.end_mm;
-    add_origin(street - streets_.begin(), std::array{ArcSpan{street->span.arc, offset_mm, offset_mm}},
-               drafts);
-  }
-
   RoadSlice add_origins(const WayPosition& position, ConditionBuilder& conditions, RoadArrays& arrays) const {
-    OriginDrafts drafts = list_origins(position);
-    if (const JunctionZone* zone = find_zone(position); drafts.empty() && zone != nullptr)
-      add_adjacent_origin(zone->junction, drafts);
     std::vector<VehicleOrigin> origins;
-    for (const auto& [street, draft] : drafts)
+    for (const auto& [street, draft] : list_origins(position))
       origins.push_back({street, draft.offset_mm, conditions.add_condition(draft.passed)});
     return append_slice(arrays.origins, origins);
   }

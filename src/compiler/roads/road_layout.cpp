@@ -11,13 +11,12 @@ namespace throng {
 namespace {
 
 /// Also sets `forbidden_paths`, which refer to the edges.
-WayGraph make_way_graph(const Scenario& scenario, std::span<const Point2> home_sites, CompileErrors& errors,
-                        ForbiddenPaths& forbidden_paths) {
+WayGraph make_way_graph(const Scenario& scenario, CompileErrors& errors, ForbiddenPaths& forbidden_paths) {
   WayGraph graph = make_edge_graph(scenario);
   forbidden_paths = list_forbidden_paths(scenario, graph, errors);
   errors.throw_if_any();
   join_ways(scenario, forbidden_paths.paths, graph);
-  remove_unused_ways(locate_endpoints(scenario, home_sites, graph).list_positions(), graph);
+  remove_unused_ways(locate_endpoints(scenario, graph).list_positions(), graph);
   join_ways(scenario, forbidden_paths.paths, graph);
   mark_roundabouts(graph);
   return graph;
@@ -31,11 +30,10 @@ int32_t JunctionPath::measure_length_mm() const {
   return static_cast<int32_t>(std::min<int64_t>(length_mm, INT32_MAX));
 }
 
-RoadMap::RoadMap(const Scenario& scenario, std::span<const Point2> home_sites, CompileErrors& errors,
-                 ThreadPool& pool)
+RoadMap::RoadMap(const Scenario& scenario, CompileErrors& errors, ThreadPool& pool)
     : scenario(scenario),
-      graph(make_way_graph(scenario, home_sites, errors, forbidden_paths)),
-      endpoints(locate_endpoints(scenario, home_sites, graph)),
+      graph(make_way_graph(scenario, errors, forbidden_paths)),
+      endpoints(locate_endpoints(scenario, graph)),
       closables(
           scenario,
           {static_cast<uint32_t>(scenario.exits.size()), static_cast<uint32_t>(scenario.doors.size()),

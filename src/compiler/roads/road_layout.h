@@ -14,10 +14,8 @@ namespace throng {
 
 /// What the compiler knows of the roads before it finds their junctions.
 struct RoadMap {
-  /// `scenario` has vehicles, and must outlive this object. `home_sites` are those of the roads as drawn,
-  /// also for a contraflow. Throws InputError for a faulty turn restriction.
-  RoadMap(const Scenario& scenario, std::span<const Point2> home_sites, CompileErrors& errors,
-          ThreadPool& pool);
+  /// `scenario` has vehicles, and must outlive this object. Throws InputError for a faulty turn restriction.
+  RoadMap(const Scenario& scenario, CompileErrors& errors, ThreadPool& pool);
   RoadMap(const RoadMap&) = delete;
 
   const Scenario& scenario;

@@ -214,7 +214,6 @@ class RouteGraphBuilder {
     const Surface& own = mesh_.surfaces[mesh_.cells[side.cell].surface];
     const Surface& other = mesh_.surfaces[mesh_.cells[edge.neighbor_cell].surface];
     anchor.connector_closable = other.closable;
-    anchor.has_steps = &own != &other && other.has_steps() ? 1 : 0;
     anchor.penalty_cost = edge.opposes_door != 0 ? kOpposedDoorCost : 0;
     if (own.kind != Surface::Kind::kLevel) gate.port.cost_factor = compute_cost_factor(own, edge);
     if (partition_.is_carriageway[side.cell] != 0) gate.port.cost_factor = kCarriagewayCostFactor;

@@ -4,7 +4,6 @@
 
 #include "base/parallel.h"
 #include "compiler/disjoint_sets.h"
-#include "compiler/hazards/hazard_patches.h"
 #include "routing/carriageway.h"
 #include "routing/route_graph.h"
 #include "routing/usual_destinations.h"
@@ -196,8 +195,6 @@ MeshPartition partition_at_resolution(const World& world, Resolution resolution,
     visit_portals(task * kCellsPerTask, (task + 1) * kCellsPerTask,
                   [&](CellEdge side) { classify_portal(world, side, resolution, partition); });
   });
-  mark_contour_gaps(world, partition);
-  const std::vector<uint32_t> bands = classify_cells_by_band(world);
 
   // The portals that are no barriers and whose two cells satisfy `is_linked`.
   const auto list_links = [&](auto&& is_linked) {
@@ -213,8 +210,7 @@ MeshPartition partition_at_resolution(const World& world, Resolution resolution,
   };
   const auto is_alike = [&](uint32_t cell, uint32_t other) {
     return mesh.cells[cell].area_set == mesh.cells[other].area_set &&
-           partition.is_carriageway[cell] == partition.is_carriageway[other] &&
-           (bands.empty() || bands[cell] == bands[other]);
+           partition.is_carriageway[cell] == partition.is_carriageway[other];
   };
   partition.cell_patches = merge_cells(mesh, list_links(is_alike), resolution, pool);
   partition.patch_count = mesh.cells.empty() ? 0 : std::ranges::max(partition.cell_patches) + 1;

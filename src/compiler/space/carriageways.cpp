@@ -1,7 +1,6 @@
 #include "compiler/space/carriageways.h"
 
 #include "routing/carriageway.h"
-#include "scenario/carriageway_width.h"
 #include "spatial/box_index.h"
 #include "world/road_geometry.h"
 
@@ -12,7 +11,10 @@ namespace {
 constexpr double kMaxCarriagewayPieceMm = 48000;
 
 int32_t compute_carriageway_half_width(const RoadSpec& road) {
-  return static_cast<int32_t>(count_carriageway_lanes(road)) * kLaneWidthMm / 2;
+  const bool has_backward_lanes = !road.is_oneway && !road.is_single_track;
+  const uint32_t lane_count =
+      road.lane_count + (has_backward_lanes ? road.backward_lane_count.value_or(road.lane_count) : 0);
+  return static_cast<int32_t>(lane_count) * kLaneWidthMm / 2;
 }
 
 void append_carriageway_pieces(const Carriageway& whole, std::vector<Carriageway>& pieces) {

@@ -2,7 +2,6 @@
 
 #include "compiler/doors/door_sections.h"
 #include "compiler/doors/exit_borders.h"
-#include "compiler/hazards/hazard_contours.h"
 #include "compiler/space/mesh_builder.h"
 #include "compiler/space/surface_outlines.h"
 #include "routing/route_graph.h"
@@ -99,7 +98,6 @@ void add_space_sections(const Scenario& scenario, const WorldHeader& header, Wor
   auto constraints = list_missing_portals(scenario, arrays.get_view(), lines);
   add_usable_exit_portals(scenario, arrays.get_view(), header.min_radius_mm, constraints);
   add_gap_portals(arrays.get_view(), header.level_count, max_gap_mm, constraints);
-  add_hazard_contours(scenario, header, arrays.get_view(), constraints, writer, errors);
   if (!constraints.empty()) arrays = build_mesh(scenario, header.closables, constraints, errors, pool);
   add_door_sections(scenario, header, lines, arrays, writer, errors, pool);
   add_mesh_sections(std::move(arrays), writer);

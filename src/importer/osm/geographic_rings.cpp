@@ -2,8 +2,6 @@
 
 #include <numbers>
 
-#include "scenario/yaml_document.h"
-
 namespace throng {
 namespace {
 
@@ -23,18 +21,6 @@ VectorRing subdivide_ring(const VectorRing& ring) {
 }
 
 }  // namespace
-
-VectorRing read_geographic_ring(std::span<const ScenarioPoint> points, uint32_t line) {
-  VectorRing ring;
-  for (const ScenarioPoint& point : points) {
-    if (std::abs(point.x) > 360 || std::abs(point.y) > 90) {
-      throw LineError(line, "({}, {}) is not in degrees; convert the file with 'ogr2ogr -t_srs EPSG:4326'",
-                      point.x, point.y);
-    }
-    ring.push_back({point.x, point.y});
-  }
-  return ring;
-}
 
 std::optional<std::vector<Point2>> project_ring(const VectorRing& ring,
                                                 const CoordinateConverter& converter) {

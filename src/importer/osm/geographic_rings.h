@@ -7,9 +7,6 @@
 
 namespace throng {
 
-/// Throws LineError with `line` unless `points` are in degrees.
-VectorRing read_geographic_ring(std::span<const ScenarioPoint> points, uint32_t line);
-
 /// `ring`, whose edges are straight in degrees, in world millimetres. Long edges get more vertices, because
 /// the projection bends them. Absent when a vertex is beyond kMaxCoordinateMm.
 std::optional<std::vector<Point2>> project_ring(const VectorRing& ring, const CoordinateConverter& converter);

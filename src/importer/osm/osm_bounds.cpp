@@ -24,7 +24,6 @@ class WayClipper {
   /// The runs of each of `ways` that lie in the region.
   std::vector<std::vector<OsmWay>> clip_ways(std::span<const OsmWay> ways) const {
     int64_t next_id = kFirstCutId;
-    for (const OsmWay& way : ways) next_id = std::max(next_id, std::ranges::max(way.node_ids) + 1);
     std::vector<OsmWay> divided_ways;
     std::vector<Point2> midpoints;
     for (const OsmWay& way : ways) {
@@ -126,17 +125,6 @@ double measure_ways(const OsmMap& map) {
   return length_m;
 }
 
-/// Cuts the ways of `map` at `region`, or further out around its squares and platforms. Returns the length
-/// that this removes, in metres.
-double cut_ways(Area region, OsmMap& map) {
-  const double length_m = measure_ways(map);
-  append_area(region, list_overhangs(map));
-  region = unite_polygons(region);
-  for (const std::vector<OsmWay>& runs : WayClipper(region).clip_ways(std::exchange(map.ways, {})))
-    map.ways.insert(map.ways.end(), runs.begin(), runs.end());
-  return length_m - measure_ways(map);
-}
-
 }  // namespace
 
 Area project_bounds(std::span<const osmium::Box> boxes, const CoordinateFrame& frame) {
@@ -183,7 +171,7 @@ double measure_depth(const Area& bounds, const Point2& point) {
 
 void clip_to_bounds(OsmMap& map, ImportSummary& summary) {
   if (map.bounds.empty()) return;
-  const Area region = buffer_area(map.bounds, kBoundsToleranceM * kMillimetresPerMetre);
+  Area region = buffer_area(map.bounds, kBoundsToleranceM * kMillimetresPerMetre);
   const std::vector<std::vector<OsmWay>> inner_runs = WayClipper(region).clip_ways(map.ways);
   const auto outside_count = std::ranges::count_if(inner_runs, [](const auto& runs) { return runs.empty(); });
   if (outside_count > kMaxOutsideShare * map.ways.size()) {
@@ -192,36 +180,15 @@ void clip_to_bounds(OsmMap& map, ImportSummary& summary) {
     map.bounds.clear();
     return;
   }
+  const double length_m = measure_ways(map);
   for (size_t i = 0; i < inner_runs.size(); ++i)
     map.has_complete_ways |= inner_runs[i].empty() || inner_runs[i][0].points != map.ways[i].points;
-  if (const double removed_m = cut_ways(region, map); removed_m >= 1)
+  append_area(region, list_overhangs(map));
+  region = unite_polygons(region);
+  for (const std::vector<OsmWay>& runs : WayClipper(region).clip_ways(std::exchange(map.ways, {})))
+    map.ways.insert(map.ways.end(), runs.begin(), runs.end());
+  if (const double removed_m = length_m - measure_ways(map); removed_m >= 1)
     summary.add_note("left out: ways beyond the file's bounds", fmt::format("{:.0f} m", removed_m));
-}
-
-void clip_to_area(const Area& area, OsmMap& map, ImportSummary& summary) {
-  const auto is_outside = [&](const OsmArea& feature) {
-    return intersect_areas(feature.outline, area).empty();
-  };
-  std::erase_if(map.areas, is_outside);
-  std::erase_if(map.stadiums, is_outside);
-  std::erase_if(map.terminals,
-                [&](const OsmTerminal& terminal) { return !contains_point(area, terminal.point); });
-  Box2 box;
-  for (const OsmWay& way : map.ways) {
-    for (const Point2& point : way.points) box.add_point(point);
-  }
-  const Area extent = map.bounds.empty() ? make_box_area(box) : map.bounds;
-  if (subtract_areas(area, extent).empty()) {
-    map.has_complete_ways = true;
-  } else {
-    summary.add_note("assumed: the extract's own boundary, where it does not cover --clip with its --margin",
-                     fmt::format("{:.0f}% of that area is beyond it",
-                                 100 * measure_area(subtract_areas(area, extent)) / measure_area(area)));
-  }
-  map.bounds = intersect_areas(area, extent);
-  const double removed_m = cut_ways(area, map);
-  if (map.ways.empty() && map.areas.empty()) throw InputError("--clip: the extract has no way in that area");
-  summary.add_note("left out: ways beyond --clip and its --margin", fmt::format("{:.0f} m", removed_m));
 }
 
 }  // namespace throng

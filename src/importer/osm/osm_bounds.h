@@ -16,9 +16,6 @@ Area project_bounds(std::span<const osmium::Box> boxes, const CoordinateFrame& f
 /// lies further out around a square or a platform that does. Clears bounds that many ways lie outside of.
 void clip_to_bounds(OsmMap& map, ImportSummary& summary);
 
-/// Cuts `map` at `area`, which becomes its bounds. Throws InputError if nothing remains.
-void clip_to_area(const Area& area, OsmMap& map, ImportSummary& summary);
-
 /// How far `point` lies inside `bounds`, in metres; negative outside.
 double measure_depth(const Area& bounds, const Point2& point);
 

@@ -7,11 +7,8 @@
 #include "base/error.h"
 #include "compiler/checks/mistake_checks.h"
 #include "compiler/compiler.h"
-#include "importer/osm/clip_file.h"
 #include "importer/osm/driving_side.h"
-#include "importer/osm/osm_bounds.h"
 #include "importer/osm/osm_exits.h"
-#include "importer/osm/osm_lifts.h"
 #include "importer/osm/osm_population.h"
 #include "importer/osm/osm_roads.h"
 #include "importer/osm/road_rules.h"
@@ -86,18 +83,15 @@ class MapImporter {
     add_roads();
     double size = 0;
     for (const auto& [floor, area] : floors_) size += measure_area(area);
-    const bool is_map_only = options_.agent_count == 0 && options_.vehicle_count.value_or(0) == 0;
-    const uint64_t agent_count = is_map_only ? 0 : add_agents(size);
+    const uint64_t agent_count = add_agents(size);
     shorten_protruding_exits();
-    add_lifts();
 
     std::vector<std::string> lines = summary_.format_lines();
-    lines.insert(
-        lines.begin(),
-        fmt::format("imported {:.0f} m2 of walkable area on {} levels, {} "
-                    "connectors, {} stadium gates, {} exits, {} roads and {} agents",
-                    size, scenario_.levels.size(), scenario_.connectors.size() + scenario_.lifts.size(),
-                    scenario_.doors.size(), scenario_.exits.size(), scenario_.roads.size(), agent_count));
+    lines.insert(lines.begin(), fmt::format("imported {:.0f} m2 of walkable area on {} levels, {} "
+                                            "connectors, {} stadium gates, {} exits, {} roads and {} agents",
+                                            size, scenario_.levels.size(), scenario_.connectors.size(),
+                                            scenario_.doors.size(), scenario_.exits.size(),
+                                            scenario_.roads.size(), agent_count));
     return {std::move(scenario_), std::move(lines)};
   }
 
@@ -131,7 +125,6 @@ class MapImporter {
     std::vector<FloorPoint> centers;
     for (const ExitSite& exit : exits_) centers.push_back(exit.center);
     parts.remove_unreachable_parts(centers, summary_);
-    lifts_ = list_lifts(map_, network, parts, summary_);
     return parts;
   }
 
@@ -171,16 +164,6 @@ class MapImporter {
     }
   }
 
-  /// Only the parser adds the landing of a lift, so the scenario is not compiled after this.
-  void add_lifts() {
-    for (const OsmLift& lift : lifts_) {
-      LiftSpec& spec = scenario_.lifts.emplace_back(lift.spec);
-      spec.name.id = ids_.allocate_id(spec.name.id);
-      spec.from.level = levels_.at(lift.floors[0]);
-      spec.to.level = levels_.at(lift.floors[1]);
-    }
-  }
-
   void add_gates(const PartGraph& parts) {
     for (const WalledStadium& stadium : stadiums_) {
       for (int number = 1; const DoorSpec& gate : stadium.gates) {
@@ -215,11 +198,6 @@ class MapImporter {
   /// An exit that reaches into a junction or a bend would pass more people than the way that it ends.
   void shorten_protruding_exits() {
     ThreadPool pool(get_core_count());
-    // The compiler measures the exits for the bodies and the approaches of some cohort.
-    const bool is_unpopulated =
-        scenario_.groups.empty() && scenario_.sources.empty() && scenario_.vehicles.empty();
-    for (uint32_t level = 0; is_unpopulated && level < scenario_.levels.size(); ++level)
-      scenario_.groups.push_back({.level = level, .area = scenario_.levels[level].walkable, .count = 1});
     for (bool has_changed = true; std::exchange(has_changed, false);) {
       // Overlapping exits share one border, which the compiler attributes to one of them.
       FloorAreas protruding_areas;
@@ -232,7 +210,6 @@ class MapImporter {
         scenario_.exits[exit].area = {exits_[exit].area};
       }
     }
-    if (is_unpopulated) scenario_.groups.clear();
   }
 
   /// Adds the default agents for a walkable area of `size` square metres, except the pedestrians, which it
@@ -240,9 +217,9 @@ class MapImporter {
   std::vector<OsmCohort> plan_default_agents(const PopulationSite& site, double size) {
     const uint32_t total = options_.agent_count.value_or(
         std::max(kMinDefaultAgentCount, static_cast<uint32_t>(size * kDefaultDensity)));
-    if (total > size * kMaxDensity) {
+    if (total == 0 || total > size * kMaxDensity) {
       throw InputError(
-          "--agents {} is outside the range 0 to {:.0f}: the extract has {:.0f} m2 of walkable area", total,
+          "--agents {} is outside the range 1 to {:.0f}: the extract has {:.0f} m2 of walkable area", total,
           std::floor(size * kMaxDensity), size);
     }
     summary_.add_note("assumed: an even population, without --population", fmt::format("{} agents", total));
@@ -319,7 +296,6 @@ class MapImporter {
   std::vector<OsmWay> roads_;
   std::vector<WalledStadium> stadiums_;
   std::vector<ExitSite> exits_;
-  std::vector<OsmLift> lifts_;
   FloorAreas floors_;
   std::map<Floor, uint32_t> levels_;
   IdAllocator ids_;
@@ -344,8 +320,6 @@ std::optional<Floor> find_low_floor(std::span<const LevelSpec> levels) {
 OsmImportResult import_osm(const std::filesystem::path& path, const OsmImportOptions& options) {
   ImportSummary summary;
   OsmMap map = read_osm_map(path, summary);
-  if (!options.clip_path.empty())
-    clip_to_area(read_clip_area(options.clip_path, options.margin_m, map.frame), map, summary);
   // Each floor moves once, so that the loop ends.
   for (std::set<Floor> moved_floors;;) {
     OsmImportResult result = MapImporter(path, options, map, summary).build_scenario();

@@ -8,8 +8,7 @@
 namespace throng {
 
 struct OsmImportOptions {
-  /// Births in all; 0 for a map that another scenario populates. By default, a count that suits the walkable
-  /// area.
+  /// Births in all; by default, a count that suits the walkable area.
   std::optional<uint32_t> agent_count;
   /// The cars among `agent_count`, by default 1%; or beside the population, by default none.
   std::optional<uint32_t> vehicle_count;
@@ -23,13 +22,9 @@ struct OsmImportOptions {
   std::optional<double> ferry_flow;
   /// By default, the side that the map shows.
   std::optional<DrivingSide> driving_side;
-  /// Polygons in degrees. The map is cut `margin_m` outside them.
-  std::filesystem::path clip_path;
-  double margin_m = 1000;
 };
 
 struct OsmImportResult {
-  /// For format_scenario: its lifts lack their landing zones.
   Scenario scenario;
   /// Lines that say what was imported, and what was assumed, changed, ignored or left out.
   std::vector<std::string> summary;

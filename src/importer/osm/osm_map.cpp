@@ -176,7 +176,6 @@ class MapReader {
       for (OsmWay& run : split_way(way))
         map_.fences.push_back({tags.read_floors().min, std::move(run.points), std::move(run.node_ids)});
     }
-    if (is_ring && tags.has_value("highway", {"elevator"})) return;
     // The outline of an area with missing nodes is also a way, which ends in exits.
     if ((is_ring && get_area_kind(tags) && add_area(tags, {{&way, RingPiece::Role::kOuter}})) ||
         !is_route(tags))
@@ -244,10 +243,7 @@ class MapReader {
     }
     for (const osmium::Way& way : objects_.select<osmium::Way>()) {
       if (!way.tags().has_tag("highway", "elevator") || !way.is_closed()) continue;
-      for (const osmium::NodeRef& node : way.nodes()) {
-        parse_elevator_tags(read_tags(way), map_.nodes[node.ref()]);
-        map_.nodes[node.ref()].elevator_way_id = way.id();
-      }
+      for (const osmium::NodeRef& node : way.nodes()) map_.nodes[node.ref()].is_elevator = true;
     }
     for (const OsmWay& way : map_.closed_ways) {
       if (way.properties.road) continue;
@@ -360,7 +356,6 @@ void OsmMap::replace_floor(Floor old_floor, Floor new_floor) {
   for (OsmFence& fence : fences) replace_value(fence.floor);
   for (auto& [id, node] : nodes) {
     if (node.floor) replace_value(*node.floor);
-    replace_range(node.elevator_floors);
   }
 }
 

@@ -62,8 +62,6 @@ struct WayProperties {
   bool is_pier = false;
   /// A path across a road.
   bool is_crossing = false;
-  /// Steps with a ramp for wheelchairs beside them.
-  bool has_ramp = false;
   /// Sidewalks included.
   double width_m = 0;
   /// How far the middle of that width lies to the left of the nodes, as with a sidewalk on one side.
@@ -88,11 +86,6 @@ struct NodeProperties {
   bool blocks_pedestrians = false;
   bool blocks_vehicles = false;
   bool is_elevator = false;
-  /// For an elevator: whether wheelchair users may take it, the floors of its tags, and the ID of its way if
-  /// it is mapped as one.
-  bool is_accessible = true;
-  FloorRange elevator_floors;
-  std::optional<int64_t> elevator_way_id;
   /// Tagged with several levels.
   bool is_repeated = false;
   bool is_entrance = false;

@@ -119,11 +119,6 @@ void parse_path_tags(const TagReader& tags, const HighwayClass& highway, WayProp
   } else if (tags.is_set("conveying")) {
     tags.add_note("assumed: moving walkways, and escalators without a direction, stand still");
   }
-  way.has_ramp =
-      way.kind == WayProperties::Kind::kSteps &&
-      (tags.has_value("ramp:wheelchair", {"yes"}) || tags.has_value("wheelchair", {"yes", "designated"}));
-  if (way.kind == WayProperties::Kind::kPath && tags.has_value("wheelchair", {"no"}))
-    tags.add_note("ignored: wheelchair=no on ways other than steps");
   const double default_width_m = tags.is_set("conveying") ? kEscalatorWidthM : highway.width_m;
   const std::optional<double> width_m = tags.read_width({"maxwidth:physical", "width", "est_width"});
   if (!width_m) {
@@ -173,19 +168,13 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags) {
   return way;
 }
 
-void parse_elevator_tags(const TagReader& tags, NodeProperties& node) {
-  node.is_elevator = true;
-  node.is_accessible = !tags.has_value("wheelchair", {"no"}) && read_pedestrian_access(tags) != false;
-  node.elevator_floors = tags.read_floors();
-}
-
 NodeProperties parse_node_tags(const TagReader& tags) {
   NodeProperties node;
   parse_control_tags(tags, node);
   node.is_crossing =
       !tags.has_value("crossing", {"no"}) &&
       (tags.has_value("highway", {"crossing"}) || (tags.is_set("crossing") && !tags.is_set("railway")));
-  if (tags.has_value("highway", {"elevator"})) parse_elevator_tags(tags, node);
+  node.is_elevator = tags.has_value("highway", {"elevator"});
   node.is_dead_end = tags.is_set("noexit") || tags.has_value("highway", {"turning_circle", "turning_loop"});
   node.is_entrance = tags.is_set("entrance") || tags.has_value("barrier", {"gate", "entrance", "turnstile"});
   const FloorRange floors = tags.read_floors();

@@ -9,9 +9,6 @@ std::optional<WayProperties> parse_way_tags(const TagReader& tags);
 
 NodeProperties parse_node_tags(const TagReader& tags);
 
-/// Makes `node` part of the elevator that has `tags`, which is that node or a way.
-void parse_elevator_tags(const TagReader& tags, NodeProperties& node);
-
 /// What a closed way or a multipolygon is, whatever its access; absent when it is no area for pedestrians.
 std::optional<OsmArea::Kind> get_area_kind(const TagReader& tags);
 

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "importer/osm/geographic_rings.h"
-#include "scenario/census/head_counts.h"
+#include "importer/osm/head_counts.h"
 #include "scenario/geometry_formats.h"
 #include "scenario/geometry_reader.h"
 #include "scenario/geometry_text.h"
@@ -58,6 +58,19 @@ std::string choose_property(std::span<const YamlNode* const> features, const std
                   fmt::join(numeric_names, ", "));
 }
 
+VectorRing read_ring(const YamlNode& feature, const PointList& points) {
+  VectorRing ring;
+  for (const ScenarioPoint& point : points) {
+    if (std::abs(point.x) > 360 || std::abs(point.y) > 90) {
+      throw LineError(feature.line,
+                      "({}, {}) is not in degrees; convert the file with 'ogr2ogr -t_srs EPSG:4326'", point.x,
+                      point.y);
+    }
+    ring.push_back({point.x, point.y});
+  }
+  return ring;
+}
+
 /// `ring`, in degrees, without its parts far from the origin of `frame`.
 VectorRing clip_to_frame(VectorRing ring, const CoordinateFrame& frame) {
   if (ring.empty()) return ring;
@@ -87,7 +100,7 @@ void read_feature_area(const YamlNode& feature, const CoordinateFrame& frame,
     Polygon& polygon = polygons.emplace_back();
     for (const PointList& points : rings) {
       const bool is_shell = &points == rings.data();
-      const VectorRing ring = read_geographic_ring(points, feature.line);
+      const VectorRing ring = read_ring(feature, points);
       const VectorRing clipped = clip_to_frame(ring, frame);
       size += (is_shell ? 1 : -1) * measure_spherical_ring(ring);
       clipped_size += (is_shell ? 1 : -1) * measure_spherical_ring(clipped);

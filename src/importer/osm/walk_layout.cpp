@@ -7,7 +7,6 @@
 
 #include "importer/osm/fence_index.h"
 #include "importer/osm/stretch_finder.h"
-#include "spatial/plane_geometry.h"
 
 namespace throng {
 namespace {
@@ -304,30 +303,6 @@ class LayoutBuilder {
       add_note("assumed: a change of floor that has no room for a ramp is a flight of stairs", index);
       connector.spec.kind = ConnectorSpec::Kind::kStairs;
     }
-    if (edge.way->properties.has_ramp)
-      add_wheelchair_ramp(index, rise_mm / stretch.get_length() / kMillimetresPerMetre);
-  }
-
-  /// Turns one side of the last connector, which is a flight of the edge `index`, into a ramp.
-  void add_wheelchair_ramp(uint32_t index, double slope) {
-    constexpr double kRampWidthM = 1.2;
-    constexpr double kMinFlightWidthM = 0.7;
-    const WalkEdge& edge = network_.edges[index];
-    if (edge.width_m < kRampWidthM + kSideWallM + kMinFlightWidthM || slope > kMaxRampSlope)
-      return add_note("left out: wheelchair ramps of steps that are too narrow or too steep for them", index);
-    OsmConnector ramp = layout_.connectors.back();
-    ramp.spec.name.id = fmt::format("ramp {}", edge.way->id);
-    ramp.spec.kind = ConnectorSpec::Kind::kRamp;
-    ramp.spec.incline = 0;
-    ConnectorSpec& flight = layout_.connectors.back().spec;
-    for (const auto end : {&ConnectorSpec::from, &ConnectorSpec::to}) {
-      const auto [right, left] = (flight.*end).edge;
-      (ramp.spec.*end).edge[1] = interpolate_point(right, left, kRampWidthM / edge.width_m);
-      (flight.*end).edge[0] = interpolate_point(right, left, (kRampWidthM + kSideWallM) / edge.width_m);
-    }
-    layout_.connectors.push_back(std::move(ramp));
-    add_note(fmt::format("assumed: a wheelchair ramp takes {} m of the width of its steps", kRampWidthM),
-             index);
   }
 
   /// Without a stretch, the edge is interrupted at `fallback_m`.

@@ -93,6 +93,8 @@ class NetworkBuilder {
 
   uint32_t get_node(const OsmWay& way, size_t index) {
     const int64_t id = way.node_ids[index];
+    if (map_.get_node_properties(id).is_elevator)
+      summary_.add_note("left out: elevators between floors", fmt::format("node {}", id));
     const Floor floor = is_stacked(id) ? choose_stacked_floor(way, index) : 0;
     const auto [entry, is_new] = node_indices_.emplace(std::pair(id, floor), network_.nodes.size());
     if (is_new) network_.nodes.push_back({id, way.points[index], floor});

@@ -64,8 +64,8 @@ uint64_t AdmissionRule::get_max_wait_ticks() const {
     const size_t counter_count =
         std::ranges::equal_range(remaining, remaining[0].bucket, {}, &TokenCounter::bucket).size();
     const uint64_t refill_ticks = bucket.flow > 0 ? static_cast<uint64_t>(kTicksPerSecond / bucket.flow) : 0;
-    const Tick headway_ticks = bucket.train != kNoIndex ? tables_.trains[bucket.train].headway_ticks : 0;
-    max_ticks = std::max(max_ticks, counter_count + refill_ticks + headway_ticks);
+    max_ticks = std::max(
+        max_ticks, counter_count + refill_ticks + std::max(bucket.gate.first_tick, bucket.gate.period_ticks));
     remaining = remaining.subspan(counter_count);
   }
   return max_ticks;
@@ -112,18 +112,13 @@ CounterResult AdmissionRule::step_counter(const StepCall& call, std::span<const 
                                           uint32_t refund_count, uint32_t crowd_count) const {
   const TokenCounter& counter = get_counter(entity);
   const TokenBucket& bucket = get_bucket(counter);
-  // An arriving train has all of its tokens. Those of the last one are dropped, also the ones under way.
-  const bool is_reset =
-      bucket.train != kNoIndex && !bucket.is_flow_limit() &&
-      tables_.trains[bucket.train].count_ticks_since_arrival(call.rules.definition, call.tick) == 0;
-  const CounterState own =
-      is_reset ? CounterState{.kept_count = counter.initial_count} : get_counter_state(entity);
+  const CounterState own = get_counter_state(entity);
   CounterState next = {
       .kept_count = own.kept_count + refund_count,
       .applicant_count = static_cast<uint8_t>(std::min<size_t>(applicants.size(), UINT8_MAX)),
       .crowd_count = static_cast<uint8_t>(std::min<uint32_t>(crowd_count, UINT8_MAX)),
       .shortage_tick = own.shortage_tick};
-  if (!tables_.is_serving(bucket, call.rules.definition, call.tick)) applicants = {};
+  if (!is_open(bucket.gate, call.tick)) applicants = {};
   std::ranges::sort(applicants);
   CounterResult result;
   while (result.granted_count < applicants.size() && applicants[result.granted_count].cost <= next.kept_count)
@@ -140,7 +135,7 @@ CounterResult AdmissionRule::step_counter(const StepCall& call, std::span<const 
   };
   const uint32_t burst_count = count_burst(counter, own, call.tick);
   if (lacks_tokens() || next.kept_count < burst_count) next.kept_count += count_refill(counter, call.tick);
-  if (!is_reset) receive_from_neighbors(entities, entity, next);
+  receive_from_neighbors(entities, entity, next);
   result.remaining_count = next.kept_count;
   if (lacks_tokens()) {
     next.shortage_tick = call.tick + 1;

@@ -7,7 +7,6 @@
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/pedestrian.h"
 #include "model/pedestrian/pedestrian_subsystem.h"
-#include "model/trains/alighting.h"
 #include "model/vehicle/vehicle_subsystem.h"
 
 namespace throng {
@@ -48,15 +47,36 @@ bool is_space_taken(const PedestrianCall& call, uint32_t surface, const Box2& bo
   });
 }
 
+bool has_free_space(const PedestrianCall& call, const Entity& newborn) {
+  const RunRules& rules = call.rules;
+  const Population& population = rules.world->get_population();
+  const int32_t radius_mm =
+      population.draw_radius_mm(population.cohorts[newborn.cohort], rules.definition.seed, newborn.id);
+  const Point2 position = get_plane_position(newborn);
+  const auto max_radius_mm = static_cast<int32_t>(rules.world->get_header().max_radius_mm);
+  const Box2 box =
+      Box2{position, position}.get_grown(radius_mm + max_radius_mm + call.pedestrians.max_step_mm);
+  const uint32_t surface = rules.world->get_mesh().cells[newborn.location].surface;
+  if (is_space_taken(call, surface, box, newborn, radius_mm)) return false;
+  const VehicleRules& vehicles = get_vehicle_rules(rules);
+  if (vehicles.has_lanes() && vehicles.is_on_lanes(newborn.position) &&
+      !call.get_buffers<VehicleSubsystem>().is_birth_allowed(newborn.position)) {
+    return false;
+  }
+  thread_local std::vector<uint32_t> surfaces;
+  surfaces.assign(1, surface);
+  call.buffers.context.terrain->add_connected_surfaces(box.get_grown(Terrain::kDetourMm), 0, surfaces);
+  return std::none_of(surfaces.begin() + 1, surfaces.end(), [&](uint32_t other_surface) {
+    return is_space_taken(call, other_surface, box, newborn, radius_mm);
+  });
+}
+
 /// Sets the Entity::timer of a spawn point to the due tick of its next birth, and the remaining persons of an
-/// origin. `start_tick` is that of its evacuation zone; until that starts, both ticks are kNoTick.
-void schedule_birth(const RunRules& rules, Tick start_tick, Entity& spawn_point) {
+/// origin.
+void schedule_birth(const RunRules& rules, Entity& spawn_point) {
   const Population& population = rules.world->get_population();
   const SpawnPoint& point = population.get_spawn_point(spawn_point.id);
-  spawn_point.timer =
-      start_tick == kNoTick
-          ? kNoTick
-          : start_tick + population.draw_due_tick(point, spawn_point.progress, rules.definition.seed);
+  spawn_point.timer = population.draw_due_tick(point, spawn_point.progress, rules.definition.seed);
   if (point.is_origin()) spawn_point.speed = static_cast<uint16_t>(point.birth_count - spawn_point.progress);
 }
 
@@ -69,18 +89,9 @@ void find_clearances(const PedestrianCall& call) {
   clearances.clear();
   const auto max_radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
   for (const Entity* entity : grid.get_spawn_points()) {
-    // A trapped passenger still needs a clearance, since it delays the passengers with higher IDs.
-    if (entity->timer >= call.tick ||
-        !(entity->is_passenger() || (is_birth_point(get_entity_class(*entity)) && !entity->is_trapped())))
-      continue;
+    if (entity->timer >= call.tick || !is_birth_point(get_entity_class(*entity))) continue;
     const Cohort& cohort = population.cohorts[entity->cohort];
     const auto radius_mm = static_cast<int32_t>(cohort.max_radius_mm);
-    // Those who wait for a train make room for those who alight.
-    const bool is_in_train = cohort.train != kNoIndex;
-    const auto must_step_aside = [&](const Entity& other) {
-      return is_evictable(other, call.tick) ||
-             (is_in_train && population.cohorts[other.cohort].train != cohort.train);
-    };
     const auto clearance_mm =
         radius_mm + kClearanceMarginMm + static_cast<int32_t>(kRelaxation * call.pedestrians.max_step_mm);
     const Point2 position = get_plane_position(*entity);
@@ -94,9 +105,9 @@ void find_clearances(const PedestrianCall& call) {
           if (entity->stall == kMaxBlockedIntervalCount && is_waiting_for_route(grid.get_entity(slot)))
             return false;
           if (offset.x * offset.x + offset.y * offset.y < range_mm * range_mm &&
-              must_step_aside(grid.get_entity(slot)) &&
+              is_evictable(grid.get_entity(slot), call.tick) &&
               context.terrain->can_bodies_touch(*entity, radius_mm, grid.get_entity(slot), other_radius_mm)) {
-            clearances.push_back({slot, offset, is_in_train});
+            clearances.push_back({slot, offset});
           }
           return false;
         });
@@ -104,19 +115,14 @@ void find_clearances(const PedestrianCall& call) {
   // A pedestrian between several points leaves the nearest.
   std::ranges::sort(clearances, {}, [](const SpawnClearance& clearance) {
     const Point2& offset = clearance.offset;
-    return std::tuple(clearance.slot, offset.x * offset.x + offset.y * offset.y, offset,
-                      clearance.moves_walker);
+    return std::tuple(clearance.slot, offset.x * offset.x + offset.y * offset.y, offset);
   });
 }
 
-void step_due_spawn_point(const PedestrianCall& call, std::span<const Train> trains, uint32_t index) {
+void step_due_spawn_point(const PedestrianCall& call, uint32_t index) {
   const Population& population = call.rules.world->get_population();
   Entity& entity = call.output.next[index];
   const SpawnPoint& point = population.get_spawn_point(entity.id);
-  const Cohort& cohort = population.cohorts[entity.cohort];
-  const Train* const train = cohort.train != kNoIndex ? &trains[cohort.train] : nullptr;
-  if (train != nullptr && !update_alighting_turn(call, *train, entity))
-    return call.tally_remaining_entity(entity);
   Entity newborn = {.id = population.get_newborn_id(point, entity.progress),
                     .position = point.position,
                     .location = point.cell,
@@ -124,14 +130,11 @@ void step_due_spawn_point(const PedestrianCall& call, std::span<const Train> tra
   if (point.is_enabled(call.tick) && has_free_space(call, newborn)) {
     initialize_pedestrian(call.rules, call.tick + 1, newborn);
     call.output.births.push_back(newborn);
-    ++entity.progress;
-    if (train != nullptr) record_alighting(call, *train, entity);
-    if (entity.progress == point.birth_count) {
+    if (++entity.progress == point.birth_count) {
       call.remove_entity(index);
       return;
     }
-    if (train == nullptr)
-      schedule_birth(call.rules, find_zone_start_tick(call.rules.definition, cohort, call.tick), entity);
+    schedule_birth(call.rules, entity);
     entity.stall = 0;
   } else if (call.tick % kBlockedIntervalTicks == 0 && call.tick >= entity.timer + kBlockedIntervalTicks &&
              entity.stall < kMaxBlockedIntervalCount) {
@@ -140,59 +143,11 @@ void step_due_spawn_point(const PedestrianCall& call, std::span<const Train> tra
   ++call.output.tally.active_count;
 }
 
-/// Schedules the first birth of the owned spawn points whose evacuation zone or timetable starts in this
-/// step.
-void start_spawn_points(const StepCall& call, std::span<const Train> trains) {
-  const RunDefinition& definition = call.rules.definition;
-  for (Entity& entity : call.output.next) {
-    if (!is_birth_point(get_entity_class(entity)) || entity.timer != kNoTick) continue;
-    const Cohort& cohort = call.get_population().cohorts[entity.cohort];
-    if (cohort.train == kNoIndex) {
-      schedule_birth(call.rules, find_zone_start_tick(definition, cohort, call.tick), entity);
-    } else if (trains[cohort.train].count_ticks_since_arrival(definition, call.tick) == 0) {
-      entity.timer = call.tick + 1;
-    }
-  }
-}
-
 }  // namespace
-
-bool has_free_space(const PedestrianCall& call, const Entity& newborn) {
-  const RunRules& rules = call.rules;
-  const Population& population = rules.world->get_population();
-  const int32_t radius_mm =
-      population.draw_radius_mm(population.cohorts[newborn.cohort], rules.definition.seed, newborn.id);
-  const Point2 position = get_plane_position(newborn);
-  const auto max_radius_mm = static_cast<int32_t>(rules.world->get_header().max_radius_mm);
-  const Box2 box =
-      Box2{position, position}.get_grown(radius_mm + max_radius_mm + call.pedestrians.max_step_mm);
-  const uint32_t surface = rules.world->get_mesh().cells[newborn.location].surface;
-  if (is_space_taken(call, surface, box, newborn, radius_mm)) return false;
-  const VehicleRules& vehicles = get_vehicle_rules(rules);
-  if (vehicles.has_lanes() && vehicles.is_on_lanes(newborn.position, call.tick) &&
-      !call.get_buffers<VehicleSubsystem>().is_birth_allowed(newborn.position)) {
-    return false;
-  }
-  thread_local std::vector<uint32_t> surfaces;
-  surfaces.assign(1, surface);
-  call.buffers.context.terrain->add_connected_surfaces(box.get_grown(Terrain::kDetourMm), 0, surfaces);
-  return std::none_of(surfaces.begin() + 1, surfaces.end(), [&](uint32_t other_surface) {
-    return is_space_taken(call, other_surface, box, newborn, radius_mm);
-  });
-}
-
-BirthSubsystem::BirthSubsystem(const RunRules& rules)
-    : rules_(rules),
-      trains_(view_trains(rules.world->get_file())),
-      start_ticks_(rules.definition.start_ticks) {
-  std::ranges::sort(start_ticks_);
-}
 
 void BirthSubsystem::create_entities(const Box3&, std::vector<Entity>& entities) const {
   for (Entity& entity : entities) {
-    if (!is_birth_point(get_entity_class(entity))) continue;
-    const Cohort& cohort = rules_.world->get_population().cohorts[entity.cohort];
-    schedule_birth(rules_, cohort.zone != kNoIndex || cohort.train != kNoIndex ? kNoTick : 0, entity);
+    if (is_birth_point(get_entity_class(entity))) schedule_birth(rules_, entity);
   }
 }
 
@@ -205,8 +160,7 @@ void BirthSubsystem::step_entities(const StepCall& step_call) const {
   call.output.counts.skipped_spawn_point_count = call.buffers.context.grid.get_waiting_spawn_point_count();
   call.output.tally.active_count += call.output.counts.skipped_spawn_point_count;
   for (const EntityClass entity_class : {EntityClass::kPedestrianSpawnPoint, EntityClass::kOrigin})
-    call.visit_owned(entity_class, [&](uint32_t index) { step_due_spawn_point(call, trains_, index); });
-  if (std::ranges::binary_search(start_ticks_, call.tick)) start_spawn_points(call, trains_);
+    call.visit_owned(entity_class, [&](uint32_t index) { step_due_spawn_point(call, index); });
 }
 
 }  // namespace throng

@@ -42,7 +42,7 @@ std::shared_ptr<const Router> make_table_router(const RunRules& rules,
   std::optional<RunDefinition> definition;
   for (size_t id = 0; id < kSubsystemCount; ++id) {
     for (const Event& event : rules.subsystems[id]->list_section_events(sections[id])) {
-      if (!definition) definition = rules.closure_definition;
+      if (!definition) definition = rules.definition;
       definition->override_events(event);
     }
   }

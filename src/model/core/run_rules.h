@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "model/core/subsystem.h"
-#include "model/hazards/hazard_blocking.h"
 #include "routing/router.h"
 #include "world/barriers.h"
 #include "world/doors.h"
@@ -17,12 +16,10 @@ struct RunRules {
   RunRules(std::shared_ptr<const World> compiled_world, RunDefinition run_definition)
       : world(std::move(compiled_world)),
         definition(std::move(run_definition)),
-        closure_definition(add_hazard_closures(*world, definition)),
         closures(definition),
-        hazard_blocking(*world, definition),
         barriers(world->get_file()),
         doors(world->get_file()),
-        router(std::make_shared<const Router>(world, closure_definition)) {}
+        router(std::make_shared<const Router>(world, definition)) {}
 
   /// Subsystems keep a reference to this object.
   RunRules(const RunRules&) = delete;
@@ -40,11 +37,7 @@ struct RunRules {
 
   std::shared_ptr<const World> world;
   RunDefinition definition;
-  /// What routes follow: `definition`, with the closures that blocking hazards cause.
-  RunDefinition closure_definition;
-  /// Of `definition` alone.
   ClosureSchedule closures;
-  HazardBlocking hazard_blocking;
   BarrierIndex barriers;
   Doors doors;
   /// Knows only the run's events. Steps use CongestionTable::router.

@@ -7,20 +7,8 @@
 namespace throng {
 
 /// The subsystems of the model, in the order in which each phase of a step calls them. Pedestrians are first,
-/// because the others read their neighbour grid. Hazards follow those that move or remove entities.
-enum class SubsystemId : uint8_t {
-  kPedestrians,
-  kParking,
-  kVehicles,
-  kExits,
-  kDoors,
-  kBirths,
-  kCarriers,
-  kMeasurements,
-  kEvacuationArea,
-  kHazards,
-  kCount
-};
+/// because the others read their neighbour grid.
+enum class SubsystemId : uint8_t { kPedestrians, kVehicles, kExits, kDoors, kBirths, kCount };
 
 inline constexpr auto kSubsystemCount = static_cast<size_t>(SubsystemId::kCount);
 

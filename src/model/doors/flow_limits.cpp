@@ -8,7 +8,6 @@
 #include "model/doors/door_state.h"
 #include "model/doors/leaf_choice.h"
 #include "model/pedestrian/parameters.h"
-#include "model/trains/train_doors.h"
 #include "spatial/plane.h"
 #include "world/opening_flow.h"
 
@@ -139,11 +138,9 @@ void step_flow_counters(const PedestrianCall& call, const AdmissionRule& rule,
   for (const Entity* entity : counters) {
     const FlowCounterStep step(call, rule, *entity);
     const uint32_t refund_count = step.list_applicants(applicants);
-    const bool is_held = !applicants.empty() && is_train_door_occupied(call, rule, rule.get_counter(*entity));
-    const size_t granted_count =
-        rule.step_counter(call, counters, *entity, is_held ? std::span<Applicant>() : applicants,
-                          refund_count, count_leaf_crowd(call, rule, *entity))
-            .granted_count;
+    const size_t granted_count = rule.step_counter(call, counters, *entity, applicants, refund_count,
+                                                   count_leaf_crowd(call, rule, *entity))
+                                     .granted_count;
     for (const Applicant& applicant : std::span(applicants).first(granted_count))
       step.set_grant(applicant.slot, true);
     if (!rule.get_bucket(rule.get_counter(*entity)).is_stated_limit()) continue;

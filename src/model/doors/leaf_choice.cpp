@@ -125,8 +125,7 @@ void choose_leaves(const PedestrianCall& call, const AdmissionRule& rule,
   for (const Entity* entity : counters) {
     const TokenCounter& counter = rule.get_counter(*entity);
     const TokenBucket& bucket = rule.get_bucket(counter);
-    if (bucket.row == kNoIndex || !rule.get_tables().is_serving(bucket, call.rules.definition, call.tick))
-      continue;
+    if (bucket.row == kNoIndex || !is_open(bucket.gate, call.tick)) continue;
     visit_pedestrians_near(grid, rule.get_tables(), counter, kLeafRangeMm, [&](uint32_t slot, const Entity&) {
       const uint32_t source = grid.get_sources()[slot];
       if (source >= call.owned.size()) return;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "model/exits/full_exits.h"
 #include "model/pedestrian/pedestrian.h"
 #include "model/pedestrian/pedestrian_subsystem.h"
 
@@ -31,12 +30,9 @@ void list_exit_applicants(const PedestrianCall& call, const TokenCounter& counte
 
 }  // namespace
 
-ExitCapacities::ExitCapacities(const RunRules& rules)
-    : admission_(*rules.world, EntityClass::kExitCounter), platforms_(*rules.world) {
+ExitCapacities::ExitCapacities(const RunRules& rules) : admission_(*rules.world, EntityClass::kExitCounter) {
   for (const TokenBucket& bucket : admission_.get_tables().buckets) {
-    if (bucket.is_flow_limit()) continue;
-    exits_.push_back(bucket.exit);
-    if (bucket.train == kNoIndex) shelters_.push_back(bucket.exit);
+    if (!bucket.is_flow_limit()) exits_.push_back(bucket.exit);
   }
 }
 
@@ -69,24 +65,35 @@ void ExitCapacities::prepare_step(const StepCall& step_call) const {
 
 void ExitCapacities::step_entities(const StepCall& step_call) const {
   const PedestrianCall call(step_call);
-  for (const auto& [index, exit] : call.get_buffers<ExitCapacities>().admissions) {
+  for (const auto& [index, exit] : call.get_buffers<ExitCapacities>().admissions)
     call.remove_pedestrian(index, exit);
-    platforms_.add_boarding(call, exit);
-  }
-  platforms_.add_waiting_pedestrians(call);
-  platforms_.update_right_of_way(call);
 }
 
+// The section is a list of full exits, each with the first tick of the first table that had it.
+
 Bytes ExitCapacities::encode_section(const SectionEncodeCall& call) const {
-  std::vector<uint32_t> full_exits = shelters_;
-  std::erase_if(full_exits, [&](uint32_t exit) {
-    return std::ranges::binary_search(call.sums, exit, {}, &KeyedSums::Entry::key);
-  });
-  return encode_full_exits(call.previous_bytes, full_exits, call.table_index);
+  std::vector<Event> events = list_section_events(call.previous_bytes);
+  std::ranges::sort(events, {}, &Event::closable);
+  Bytes bytes(call.previous_bytes.begin(), call.previous_bytes.end());
+  for (const uint32_t exit : exits_) {
+    if (std::ranges::binary_search(call.sums, exit, {}, &KeyedSums::Entry::key) ||
+        std::ranges::binary_search(events, exit, {}, &Event::closable)) {
+      continue;
+    }
+    append_varint(bytes, exit);
+    append_varint(bytes, get_table_first_tick(call.table_index));
+  }
+  return bytes;
 }
 
 std::vector<Event> ExitCapacities::list_section_events(ByteSpan bytes) const {
-  return decode_full_exits(bytes, shelters_);
+  std::vector<Event> events;
+  for (ByteReader reader(bytes); !reader.get_remaining().empty();) {
+    const auto exit = static_cast<uint32_t>(reader.read_varint());
+    if (!has_capacity(exit)) throw CorruptDataError("exit {} of the congestion table has no capacity", exit);
+    events.push_back({static_cast<Tick>(reader.read_varint()), exit});
+  }
+  return events;
 }
 
 }  // namespace throng

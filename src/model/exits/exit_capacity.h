@@ -3,9 +3,8 @@
 #include <vector>
 
 #include "model/admission/admission_rule.h"
-#include "model/trains/platforms.h"
 
-// The rules of exits with a capacity or a timetable (docs/model.md#exits-with-a-capacity).
+// The rules of exits with a capacity (docs/model.md#exits-with-a-capacity).
 
 namespace throng {
 
@@ -42,11 +41,8 @@ class ExitCapacities : public Subsystem {
 
  private:
   AdmissionRule admission_;
-  /// Those with a capacity or a timetable, ascending.
+  /// Those with a capacity, ascending.
   std::vector<uint32_t> exits_;
-  /// Those of them without a timetable, which close when they are full.
-  std::vector<uint32_t> shelters_;
-  Platforms platforms_;
 };
 
 }  // namespace throng

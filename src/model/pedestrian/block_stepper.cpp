@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "model/exits/exit_capacity.h"
-#include "model/hazards/pedestrian_blocking.h"
 #include "model/pedestrian/parameters.h"
 #include "model/pedestrian/passing.h"
 #include "model/pedestrian/pedestrian.h"
@@ -92,7 +91,7 @@ void BlockStepper::apply_clearances() {
     while (!clearances_.empty() && clearances_.front().slot < block_.slots[simd_lane])
       clearances_ = clearances_.subspan(1);
     if (clearances_.empty() || clearances_.front().slot != block_.slots[simd_lane] ||
-        !(clearances_.front().moves_walker || is_evictable(agent, call_.tick)))
+        !is_evictable(agent, call_.tick))
       continue;
     if (block_.rank[simd_lane] <= kFlagRanks) {
       // The lowest rank lets it squeeze between the others who stand.
@@ -163,17 +162,13 @@ void BlockStepper::select_steps() {
   if (context_.is_stall_due) update_passing_flags(context_, block_);
   if ((backing_simd_lanes_ & block_.walking_lanes) != 0) propose_retreat_steps();
   slide_along_vehicles();
-  const HazardBlocking& hazards = call_.rules.hazard_blocking;
-  const LaneSet hazard_lanes =
-      hazards.has_started(call_.tick) ? slide_along_hazards(hazards, call_.tick, block_) : 0;
   kernel_.select_steps(context_, block_);
-  if (hazard_lanes != 0) stop_before_hazards(hazards, call_.tick, hazard_lanes, block_);
 }
 
 LaneSet BlockStepper::find_road_lanes() const {
   // Up to this many pedestrians, a query of the footprint for each costs less than one for the block.
   constexpr size_t kMaxSmallBlockCount = 3;
-  const RoadFootprint& footprint = vehicles_.get_footprint(call_.tick);
+  const RoadFootprint& footprint = vehicles_.get_footprint();
   LaneSet lanes = 0;
   if (block_.agent_count <= kMaxSmallBlockCount) {
     for (size_t lane = 0; lane < block_.agent_count; ++lane) {
@@ -269,7 +264,7 @@ bool BlockStepper::try_move(size_t simd_lane, const Point3& position, uint32_t c
   const bool is_classified =
       is_level && is_flat && agent.vx == block_.step_x[simd_lane] && agent.vy == block_.step_y[simd_lane];
   const bool is_wide = is_classified ? has_lane(block_.road_lanes, simd_lane)
-                                     : vehicles_.has_lanes() && vehicles_.is_on_lanes(position, call_.tick);
+                                     : vehicles_.has_lanes() && vehicles_.is_on_lanes(position);
   const bool may_meet_traffic = agent.is_wide() ? !is_flat || has_lane(traffic_lanes_, simd_lane) : is_wide;
   if (may_meet_traffic && !traffic_.is_step_allowed(agent.position, position)) return false;
   agent.position = position;

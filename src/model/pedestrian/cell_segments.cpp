@@ -102,10 +102,10 @@ std::unique_ptr<CacheLine[]> allocate_excluded_record() {
 
 }  // namespace
 
-CellSegments::CellSegments(const World& world, RoadFootprint::Scope scope, int32_t max_step_mm)
+CellSegments::CellSegments(const World& world, int32_t max_step_mm)
     : world_(world),
       barriers_(world.get_file()),
-      footprint_(world.get_file(), scope),
+      footprint_(world.get_file()),
       has_lanes_(!view_road_network(world.get_file()).flows.empty()),
       max_step_mm_(max_step_mm),
       excluded_record_(allocate_excluded_record()),

@@ -74,7 +74,7 @@ class CellSegments {
   static constexpr float kSightRangeMm = 3003;
 
   /// `max_step_mm` bounds the length of every step.
-  CellSegments(const World& world, RoadFootprint::Scope scope, int32_t max_step_mm);
+  CellSegments(const World& world, int32_t max_step_mm);
 
   /// A record with CellRecord::is_excluded.
   const CellRecord& get_excluded_record() const {

@@ -104,9 +104,8 @@ class BlockBuilder {
       if (!is_query_shared) context_.surroundings.query_barriers(*context_.terrain, row.surface, run_box);
       context_.surroundings.select_barriers(run_box);
       const bool is_near_roads =
-          vehicles_.has_lanes() &&
-          (run.size() <= kMaxLaneCount ||
-           vehicles_.get_footprint(call_.tick).intersects(stepper_.get_step_box(run_box)));
+          vehicles_.has_lanes() && (run.size() <= kMaxLaneCount ||
+                                    vehicles_.get_footprint().intersects(stepper_.get_step_box(run_box)));
       while (!run.empty()) {
         run = load_block(run);
         stepper_.step_ordinary_block(is_near_roads);

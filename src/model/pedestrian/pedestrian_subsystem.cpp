@@ -37,13 +37,7 @@ PedestrianSubsystem::PedestrianSubsystem(const RunRules& rules) : rules_(rules),
                                                      kGiveWayRangeMm * kGiveWayRangeMm)) +
                       10;
   obstacle_range_mm = max_radius_mm + std::max(static_cast<int32_t>(kWallRepulsionRangeMm), max_step_mm) + 5;
-  cell_segments_ =
-      std::make_unique<const CellSegments>(world, RoadFootprint::Scope::kFirstNetwork, max_step_mm);
-  if (!rules.definition.contraflows.empty()) {
-    last_baseline_tick_ = rules.definition.contraflows[0].tick;
-    contraflow_segments_ =
-        std::make_unique<const CellSegments>(world, RoadFootprint::Scope::kAllNetworks, max_step_mm);
-  }
+  cell_segments_ = std::make_unique<const CellSegments>(world, max_step_mm);
 }
 
 Reach PedestrianSubsystem::get_reach() const {
@@ -93,7 +87,10 @@ std::shared_ptr<const void> PedestrianSubsystem::load_section(const SectionLoadC
 
 void PedestrianCall::remove_pedestrian(uint32_t index, uint32_t exit) const {
   output.tally.exit_counts.add_count(exit);
-  remove_tallied_entity(index);
+  remove_entity(index);
+  const Entity& pedestrian = output.next[index];
+  if (pedestrian.is_trapped()) --output.tally.trapped_count;
+  if (!pedestrian.is_trapped() || is_visiting_zone(pedestrian)) --output.tally.active_count;
 }
 
 uint32_t PedestrianCall::find_reached_exit(Entity pedestrian, const MeshWalk& walk) const {
@@ -113,7 +110,7 @@ void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian)
   const Tick delay = population.draw_start_delay(cohort, seed, pedestrian.id);
   pedestrian.timer = delay == 0 ? 0 : tick + delay;
   const VehicleRules& vehicles = get_vehicle_rules(rules);
-  if (vehicles.has_lanes() && vehicles.is_on_lanes(pedestrian.position, tick)) {
+  if (vehicles.has_lanes() && vehicles.is_on_lanes(pedestrian.position)) {
     pedestrian.flags |= Entity::kWideFlag;
   }
 }

@@ -9,12 +9,10 @@
 
 namespace throng {
 
-/// A pedestrian that blocks an overdue spawn point, and its offset from that point.
+/// A standing pedestrian that blocks an overdue spawn point, and its offset from that point.
 struct SpawnClearance {
   uint32_t slot = 0;
   Point2 offset;
-  /// Whether it applies to a pedestrian that is under way, too.
-  bool moves_walker = false;
 };
 
 /// Routes, steers and moves the pedestrians (docs/model.md).
@@ -53,9 +51,7 @@ class PedestrianSubsystem : public Subsystem {
   Bytes encode_section(const SectionEncodeCall& call) const override;
   std::shared_ptr<const void> load_section(const SectionLoadCall& call) const override;
 
-  const CellSegments& get_cell_segments(Tick tick) const {
-    return tick <= last_baseline_tick_ ? *cell_segments_ : *contraflow_segments_;
-  }
+  const CellSegments& get_cell_segments() const { return *cell_segments_; }
 
   /// Bounds the length of every pedestrian's step.
   int32_t max_step_mm = 0;
@@ -70,9 +66,6 @@ class PedestrianSubsystem : public Subsystem {
   const RunRules& rules_;
   GridTables grid_tables_;
   std::unique_ptr<const CellSegments> cell_segments_;
-  /// After this tick, a contraflow has widened the road footprint.
-  Tick last_baseline_tick_ = kNoTick;
-  std::unique_ptr<const CellSegments> contraflow_segments_;
 };
 
 /// A StepCall for the rules that read pedestrians, valid after their first phase.

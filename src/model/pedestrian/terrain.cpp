@@ -36,7 +36,6 @@ double compute_squared_segment_distance(const Point2& point, const Point2& start
 Terrain::Terrain(const World& world, const BarrierIndex& barriers, const Doors& doors,
                  const ClosureState& closures)
     : mesh_(world.get_mesh()),
-      cohorts_(world.get_population().cohorts),
       exit_count_(world.get_closables().exit_count),
       barriers_(barriers),
       doors_(doors),
@@ -50,12 +49,6 @@ Passability Terrain::classify_edge(uint32_t surface, const Edge& edge) const {
   const bool is_open =
       mesh_.cells[edge.neighbor_cell].surface == surface || is_enterable(mesh_, closures_, edge);
   return is_open ? Passability::kOpen : Passability::kBlocked;
-}
-
-bool Terrain::is_portal_forbidden(const Entity& pedestrian, const Edge& portal) const {
-  const uint32_t surface = mesh_.cells[portal.neighbor_cell].surface;
-  return surface != mesh_.cells[pedestrian.location].surface && mesh_.surfaces[surface].has_steps() &&
-         cohorts_[pedestrian.cohort].is_step_free != 0;
 }
 
 MeshWalk Terrain::walk_mesh(const Entity& pedestrian, const Point2& target) const {
@@ -78,7 +71,7 @@ MeshWalk Terrain::walk_mesh(const Entity& pedestrian, const Point2& target) cons
       walk.cell = cell;
       return walk;
     }
-    if (portal == nullptr || is_portal_forbidden(pedestrian, *portal)) break;
+    if (portal == nullptr) break;
     if (mesh_.cells[portal->neighbor_cell].area_set != mesh_.cells[cell].area_set &&
         is_in_exit(portal->neighbor_cell) && walk.exit_cell_count < walk.exit_cells.size()) {
       walk.exit_entries[walk.exit_cell_count] = find_nearest_point(portal->start, portal->end, target);

@@ -95,11 +95,7 @@ class Terrain {
   bool is_door_between(const Entity& first, int32_t first_radius_mm, const Entity& second,
                        int32_t second_radius_mm) const;
 
-  /// Whether `pedestrian` is step-free, and `portal` leads onto steps. A crowd could push it there.
-  bool is_portal_forbidden(const Entity& pedestrian, const Edge& portal) const;
-
   const Mesh& mesh_;
-  std::span<const Cohort> cohorts_;
   uint32_t exit_count_;
   const BarrierIndex& barriers_;
   const Doors& doors_;

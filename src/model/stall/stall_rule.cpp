@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "model/hazards/hazard_subsystem.h"
 #include "model/pedestrian/pedestrian.h"
 #include "spatial/heading.h"
 #include "world/gait.h"
@@ -20,6 +19,8 @@ constexpr Tick kWindowTicks = 210 * kTicksPerSecond;
 static_assert(is_progress_sampled(kWindowTicks) && 4 * uint64_t{kWindowTicks} < kMinTimeoutTicks);
 /// Of its free speed on its surface.
 constexpr float kMinWalkingFraction = 0.1F;
+/// Set in the Entity::flags of a pedestrian that was impeded in a sample of the current window.
+constexpr uint8_t kImpededFlag = 0x20;
 static_assert((kImpededFlag & (kDoorStateFlag | kRetreatingFlag | kPassingFlag)) == 0);
 
 /// Whether `agent` counts for StepTally::active_count.
@@ -30,7 +31,7 @@ bool is_active(const Entity& agent) {
 /// Updates kImpededFlag, and returns whether `agent` counts for StepTally::advancing_count.
 bool update_advance(const Mesh& mesh, Entity& agent, Tick tick) {
   if (agent.get_kind() == EntityKind::kVehicle) return agent.vx != 0 || agent.vy != 0;
-  if (!has_started(agent, tick)) return (agent.flags & kImpededFlag) == 0;
+  if (!has_started(agent, tick)) return true;
   const FloatVector heading = get_heading_vector(agent.heading);
   const float step_mm = heading.x * static_cast<float>(agent.vx) + heading.y * static_cast<float>(agent.vy);
   if (is_retreating(agent) || agent.stall >= kRankedStall ||
@@ -67,11 +68,8 @@ StallRule::StallRule(const RunRules& rules) {
   const auto add_scheduled_tick = [&](Tick tick) {
     if (tick != kNoTick) last_scheduled_tick_ = std::max(last_scheduled_tick_, tick);
   };
-  add_scheduled_tick(rules.definition.find_last_event_tick().value_or(0));
-  add_scheduled_tick(rules.get_subsystem<HazardSubsystem>().get_last_arrival_tick().value_or(0));
-  for (const Cohort& cohort : population.cohorts)
-    add_scheduled_tick((cohort.zone == kNoIndex ? 0 : rules.definition.start_ticks[cohort.zone]) +
-                       cohort.end);
+  for (const Event& event : rules.definition.events) add_scheduled_tick(event.tick);
+  for (const Cohort& cohort : population.cohorts) add_scheduled_tick(cohort.end);
   for (const Via& via : population.vias) add_scheduled_tick(via.until);
   uint64_t max_wait_ticks = 0;
   for (const auto& subsystem : rules.subsystems)

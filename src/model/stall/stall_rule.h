@@ -5,10 +5,6 @@
 
 namespace throng {
 
-/// Set in the Entity::flags of a pedestrian that was impeded in a sample of the current window, or has paused
-/// in the queue of a stop.
-inline constexpr uint8_t kImpededFlag = 0x20;
-
 /// Adds the progress sums of the agents that survive the step from `tick` to its tally, and updates
 /// the flag in which each pedestrian remembers that it was impeded.
 void sample_progress(const Mesh& mesh, Tick tick, StepOutput& output);
@@ -23,7 +19,7 @@ class StallRule {
   }
 
  private:
-  /// The last tick of any event, birth, arrival of a hazard or wait in a zone.
+  /// The last tick of any event, birth or wait in a zone.
   Tick last_scheduled_tick_ = 0;
   uint64_t timeout_ticks_ = 0;
 };

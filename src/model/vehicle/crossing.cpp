@@ -209,12 +209,7 @@ bool Crossings::evade_claims(const Point3& position, FloatVector& direction) con
     if (candidate.min_distance_mm > claim.evasion_mm || is_birth_suspended(claim, position) ||
         is_claim_suspended(claim, position))
       continue;
-    Conflict conflict = {find_path_contact(candidate.sweeps, position, tables_->lane_profile), &claim};
-    // Whoever is within a step of the body keeps a bus from re-entering, and may be waiting for that bus.
-    if (claim.vehicle->is_bus() && conflict.distance_mm > 0) {
-      const PathContact reach = find_path_contact(candidate.sweeps, position, tables_->reach_profile);
-      if (reach.distance_mm == 0) conflict = {reach, &claim};
-    }
+    const Conflict conflict = {find_path_contact(candidate.sweeps, position, tables_->lane_profile), &claim};
     if (conflict.distance_mm <= claim.evasion_mm && conflict.precedes(nearest)) nearest = conflict;
   }
   if (nearest.claim == nullptr) return false;

@@ -11,9 +11,9 @@ constexpr int32_t kBodyClearanceMm = 100;
 
 }  // namespace
 
-CrossingTables::CrossingTables(const World& world, RoadFootprint::Scope scope, int32_t max_pedestrian_step_mm)
+CrossingTables::CrossingTables(const World& world, int32_t max_pedestrian_step_mm)
     : network(view_road_network(world.get_file())),
-      footprint(world.get_file(), scope),
+      footprint(world.get_file()),
       narrow_sections(world.get_file()),
       clearance_mm(static_cast<int32_t>(world.get_header().max_radius_mm) + kBodyClearanceMm),
       body_profile{kVehicleHalfWidthMm + clearance_mm},

@@ -31,12 +31,6 @@ inline constexpr uint8_t kRetreatStallSeconds = 92;
 /// Vehicles do not reverse, so walls and waiting vehicles can enclose a pedestrian. As a last resort, those
 /// within kDeadlockRangeMm of a vehicle with this count walk through standing ones.
 inline constexpr uint8_t kDeadlockStallSeconds = 252;
-/// Riders, the pedestrians with a pending stop, leave only by bus, so they can block a lane permanently. From
-/// this count on, a vehicle passes through those within kLaneClaimMm, at up to kRiderPassingStepMm.
-inline constexpr uint8_t kRiderTimeoutSeconds = 30;
-inline constexpr int32_t kRiderPassingStepMm = 120;
-/// The Vehicle::stall of one that is moving through riders. It is a state, and no count of seconds.
-inline constexpr uint8_t kRiderPassingStall = kDeadlockStallSeconds + 1;
 
 /// Whether pedestrians leave the lane ahead. Blocked vehicles all pause at the same times, so that a crowd
 /// that cannot leave their lanes passes.
@@ -77,7 +71,7 @@ inline int32_t compute_guard_mm(const Vehicle& vehicle) {
 /// What the rules of crossings read that is constant during a run.
 struct CrossingTables {
   /// `world` must outlive the tables. `max_pedestrian_step_mm` bounds the length of every pedestrian's step.
-  CrossingTables(const World& world, RoadFootprint::Scope scope, int32_t max_pedestrian_step_mm);
+  CrossingTables(const World& world, int32_t max_pedestrian_step_mm);
 
   RoadNetwork network;
   RoadFootprint footprint;

@@ -32,18 +32,6 @@ bool can_change_lanes(const RoadConditions& conditions, const Vehicle& vehicle) 
          street.length_mm - vehicle.get_front_mm() > conditions.compute_request_mm(street, vehicle.step_mm);
 }
 
-/// Whether a change to `lane` would take the centre of `vehicle` into the reached cells of a blocking hazard.
-bool would_enter_hazard(const RoadConditions& conditions, const Vehicle& vehicle, uint32_t lane) {
-  if (!conditions.hazard_blocking.has_started(conditions.tick)) return false;
-  const auto is_reached = [&](uint32_t center_lane) {
-    Vehicle moved = vehicle;
-    moved.lane = center_lane;
-    return conditions.hazard_blocking.is_road_point_reached(
-        find_path_point(conditions.network, moved, moved.length_mm / 2).compute_position(), conditions.tick);
-  };
-  return is_reached(lane) && !is_reached(vehicle.lane);
-}
-
 }  // namespace
 
 void move_to_lane(const RoadNetwork& network, uint32_t lane, Vehicle& vehicle) {
@@ -115,8 +103,7 @@ std::optional<LaneChange> choose_lane_change(const Traffic& traffic, const Inser
           (is_required ? vehicle.step_mm - kDecisionDecelerationMm / 2 : step_mm + kMinStepGainMm) ||
       !is_safe_ahead_of(traffic, gap.follower, vehicle.offset_mm, std::min(vehicle.step_mm, max_step_mm)) ||
       !insertions.find_rivals(network, lane, vehicle.offset_mm).empty() ||
-      (vehicle.offset_mm < kRoomHorizonMm && !has_insertion_room(traffic, vehicle, lane)) ||
-      would_enter_hazard(traffic, vehicle, lane)) {
+      (vehicle.offset_mm < kRoomHorizonMm && !has_insertion_room(traffic, vehicle, lane))) {
     return std::nullopt;
   }
   return LaneChange{lane, max_step_mm};

@@ -16,13 +16,13 @@ std::pair<uint32_t, int32_t> get_insertion_site(const Insertion& insertion) {
 /// vehicle from its own origin. Insertions into queues would fill the cycles of a network until they hardly
 /// move.
 bool has_queue(const Traffic& traffic, const Vehicle& vehicle, int32_t start_mm) {
-  const RoadSlice& origins = traffic.codec.find_start_flow(vehicle).origins;
+  const RoadSlice& origins = traffic.codec.get_flow(vehicle.cohort).origins;
   bool has_own_vehicle = false;
   for (const LaneEntry& entry : traffic.lanes.find_followers(vehicle.lane, start_mm + kRoomHorizonMm)) {
     if (start_mm > 0 && entry.offset_mm < start_mm) break;
     if (entry.has_grant() || entry.step_mm >= kQueueStepMm) continue;
     if (std::exchange(has_own_vehicle, true) ||
-        traffic.codec.find_start_flow(*entry.vehicle).origins != origins)
+        traffic.codec.get_flow(entry.vehicle->cohort).origins != origins)
       return true;
   }
   return false;

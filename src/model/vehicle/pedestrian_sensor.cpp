@@ -28,10 +28,6 @@ int32_t compute_stop_step_mm(int32_t contact_mm) {
   return compute_safe_step_mm(contact_mm - kStopMarginMm);
 }
 
-bool is_rider(const Population& population, const Entity& pedestrian) {
-  return population.find_pending_stop(pedestrian) != kNoIndex;
-}
-
 }  // namespace
 
 /// Accumulates the sighting of one path: first its narrow sections, nearest first, and then its pedestrians.
@@ -43,12 +39,11 @@ class PedestrianSensor::PathScan {
 
   const PedestrianSighting& get_sighting() const { return sighting_; }
 
-  void add_pedestrian(const Population& population, const Entity& pedestrian) {
+  void add_pedestrian(const Entity& pedestrian) {
     const Point3& position = pedestrian.position;
     const PathContact lane_contact = find_path_contact(sweeps_, position, tables_.lane_profile);
     const int32_t reach_mm = find_path_contact(sweeps_, position, tables_.reach_profile).distance_mm;
     if (std::min(lane_contact.distance_mm, reach_mm) <= kLaneClaimMm) {
-      if (is_rider_timeout_expired() && is_rider(population, pedestrian)) return ignore_rider();
       sighting_.is_lane_occupied = true;
       ++sighting_.lane_pedestrian_count;
     }
@@ -71,8 +66,6 @@ class PedestrianSensor::PathScan {
     sighting_.is_in_section |= is_inside;
     has_priority_ |= is_inside || is_vehicle_phase(tables_.narrow_sections.sections[section], tick_);
     if (!use.has_pedestrian && !use.has_waiting_pedestrian) return;
-    if (is_rider_timeout_expired() && !use.has_non_rider && distance_mm <= kLaneClaimMm)
-      return ignore_rider();
     sighting_.is_lane_occupied |= distance_mm <= kLaneClaimMm;
     if (is_inside) return;
     // Unless it has closed the section already, the waiting pedestrian can enter in this step.
@@ -88,13 +81,6 @@ class PedestrianSensor::PathScan {
  private:
   bool is_insertion() const { return guard_mm_ == kNoGuardMm; }
   void limit_step(int32_t step_mm) { sighting_.max_step_mm = std::min(sighting_.max_step_mm, step_mm); }
-
-  bool is_rider_timeout_expired() const { return vehicle_.stall >= kRiderTimeoutSeconds; }
-
-  void ignore_rider() {
-    sighting_.has_ignored_rider = true;
-    limit_step(kRiderPassingStepMm);
-  }
 
   void stop_before_contact(int32_t contact_mm) {
     // A vehicle that has stopped does not creep into a crosswalk, which it would then block.
@@ -125,10 +111,9 @@ class PedestrianSensor::PathScan {
   PedestrianSighting sighting_;
 };
 
-void PedestrianSensor::load_pedestrians(const CrossingTables& tables, const Population& population, Tick tick,
+void PedestrianSensor::load_pedestrians(const CrossingTables& tables, Tick tick,
                                         std::span<const Entity* const> pedestrians) {
   tables_ = &tables;
-  population_ = &population;
   tick_ = tick;
   pedestrians_.clear();
   section_uses_.clear();
@@ -161,14 +146,12 @@ PedestrianSensor::SectionUse PedestrianSensor::find_section_use(uint32_t section
   if (!is_new) return use;
   visit_pedestrians(
       tables_->narrow_sections.sections[section].box.get_footprint(), [&](const Entity& pedestrian) {
-        if (use.has_pedestrian && use.has_non_rider) return;
+        if (use.has_pedestrian) return;
         const NarrowProjection projection =
             project_on_section(tables_->narrow_sections, section, pedestrian.position);
-        const bool is_waiting = is_under_way(pedestrian, tick_) &&
-                                projection.distance_mm <= kNarrowRadiusMm + kSectionWaitingRangeMm;
-        use.has_pedestrian |= projection.is_inside();
-        use.has_waiting_pedestrian |= is_waiting;
-        use.has_non_rider |= (projection.is_inside() || is_waiting) && !is_rider(*population_, pedestrian);
+        use.has_pedestrian = projection.is_inside();
+        use.has_waiting_pedestrian |= is_under_way(pedestrian, tick_) &&
+                                      projection.distance_mm <= kNarrowRadiusMm + kSectionWaitingRangeMm;
       });
   return use;
 }
@@ -204,13 +187,12 @@ PedestrianSighting PedestrianSensor::sight_path(const Vehicle& vehicle, int32_t 
                        [&](uint32_t section, int32_t distance_mm) {
                          scan.add_section(section, distance_mm, find_section_use(section));
                        });
-  visit_pedestrians(box, [&](const Entity& pedestrian) { scan.add_pedestrian(*population_, pedestrian); });
+  visit_pedestrians(box, [&](const Entity& pedestrian) { scan.add_pedestrian(pedestrian); });
   return scan.get_sighting();
 }
 
 uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sighting, int32_t free_step_mm,
                            int32_t step_mm) {
-  if (sighting.has_ignored_rider && step_mm > 0) return kRiderPassingStall;
   // Those who walk through a queue in a narrow section cannot retreat, so the last resort spreads to each
   // vehicle that they enter, and lasts until it has left the section.
   if (sighting.is_in_section && (sighting.is_body_occupied || is_deadlocked(vehicle)))
@@ -223,7 +205,6 @@ uint8_t compute_next_stall(const Vehicle& vehicle, const PedestrianSighting& sig
   }
   if (!sighting.is_lane_occupied) return 0;
   if (step_mm > 0) return kClaimStallSeconds;
-  if (vehicle.stall == kRiderPassingStall) return kRiderTimeoutSeconds;
   const bool is_counted =
       vehicle.stall < kRetreatStallSeconds || sighting.lane_pedestrian_count <= kMaxEnclosedCount;
   return std::min<int>(vehicle.stall + (is_counted ? 1 : 0), kDeadlockStallSeconds);

@@ -20,19 +20,15 @@ struct PedestrianSighting {
   bool is_lane_occupied = false;
   /// The centre of the vehicle is in a narrow section.
   bool is_in_section = false;
-  /// It passes through a rider (kRiderTimeoutSeconds), whom the other members omit.
-  bool has_ignored_rider = false;
-  /// The pedestrians that set `is_lane_occupied`.
+  /// The pedestrians in that part of the lane.
   uint32_t lane_pedestrian_count = 0;
 };
 
 /// The pedestrians as the vehicles of one decision see them. A thread reuses one instance.
 class PedestrianSensor {
  public:
-  /// `tick` is a decision tick, and `pedestrians` are all wide ones. `tables` and `population` must outlive
-  /// the calls below.
-  void load_pedestrians(const CrossingTables& tables, const Population& population, Tick tick,
-                        std::span<const Entity* const> pedestrians);
+  /// `tick` is a decision tick, and `pedestrians` are all wide ones. `tables` must outlive the calls below.
+  void load_pedestrians(const CrossingTables& tables, Tick tick, std::span<const Entity* const> pedestrians);
 
   /// For a driving vehicle that stays on its lane. `vehicle` is its committed state, and `grants` are those
   /// of that state, with one more or with fewer.
@@ -58,8 +54,6 @@ class PedestrianSensor {
     bool has_pedestrian = false;
     /// A pedestrian walks just outside it.
     bool has_waiting_pedestrian = false;
-    /// One of those pedestrians is no rider.
-    bool has_non_rider = false;
   };
 
   class PathScan;
@@ -71,7 +65,6 @@ class PedestrianSensor {
   void visit_pedestrians(const Box2& box, Visitor&& visit) const;
 
   const CrossingTables* tables_ = nullptr;
-  const Population* population_ = nullptr;
   Tick tick_ = 0;
   /// Ascending by cell.
   std::vector<IndexedPedestrian> pedestrians_;

@@ -30,8 +30,8 @@ constexpr uint64_t kSearchSizePerTable = uint64_t{1} << 15;
 constexpr uint64_t kMaxPeriodTableCount = 12;
 
 Tick compute_sample_period_ticks(const RoadNetwork& network) {
-  const uint64_t search_size = uint64_t{network.get_own_streets().count} *
-                               std::min(network.destinations.size(), kMaxSearchedDestinationCount);
+  const uint64_t search_size =
+      uint64_t{network.streets.size()} * std::min(network.destinations.size(), kMaxSearchedDestinationCount);
   return kCongestionIntervalTicks * std::min(1 + search_size / kSearchSizePerTable, kMaxPeriodTableCount);
 }
 

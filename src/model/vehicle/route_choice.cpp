@@ -213,7 +213,7 @@ class RouteChooser::Fork {
 
   uint32_t compute_allowance_ms() const {
     uint32_t trip_ms = kNoRouteMs;
-    for (const VehicleOrigin& origin : network_.get_origins(router_.find_start_flow(vehicle_)))
+    for (const VehicleOrigin& origin : network_.get_origins(router_.get_flow(vehicle_.cohort)))
       trip_ms = std::min(trip_ms, routes_.get_times(origin.street).free_time_ms);
     // A closure has cut the origin off.
     if (trip_ms == kNoRouteMs) trip_ms = free_ms_;

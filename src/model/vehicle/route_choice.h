@@ -30,14 +30,12 @@ class RouteChooser {
         tick_(tick),
         state_(routes.get_router().find_state(tick)),
         closures_(&routes.get_router().get_closures(state_)),
-        has_closure_change_((tick > 0 && routes.get_router().find_state(tick - 1) != state_) ||
-                            routes.get_router().is_network_new(tick)) {}
+        has_closure_change_(tick > 0 && routes.get_router().find_state(tick - 1) != state_) {}
 
   const ClosureState& get_closures() const { return *closures_; }
 
-  /// Whether a plan can have lost its route.
-  bool has_closures() const { return state_ != 0 || network_->selected_network != 0; }
-  /// Whether the closures or the network differ from those of the step before.
+  bool has_closures() const { return state_ != 0; }
+  /// Whether the closures differ from those of the step before.
   bool has_closure_change() const { return has_closure_change_; }
 
   /// The first closed stop line at or after `front_mm`; kUnlimitedMm if there is none.

@@ -13,12 +13,10 @@ namespace throng {
 
 /// What every step of a vehicle may read. It contains no other entity.
 struct RoadConditions {
-  RoadConditions(const VehicleRules::Tables& run_tables, const VehicleRoutes& vehicle_routes, Tick step_tick)
-      : tables(run_tables),
-        network(vehicle_routes.get_router().get_network()),
+  RoadConditions(const VehicleRules::Tables& tables, const VehicleRoutes& vehicle_routes, Tick step_tick)
+      : network(vehicle_routes.get_router().get_network()),
         population(tables.population),
         codec(tables.codec),
-        hazard_blocking(tables.hazard_blocking),
         routes(vehicle_routes, step_tick),
         seed(tables.seed),
         tick(step_tick) {}
@@ -40,11 +38,9 @@ struct RoadConditions {
     return compute_request_distance_mm(junction.control, street.max_step_mm, step_mm + margin_mm);
   }
 
-  const VehicleRules::Tables& tables;
   const RoadNetwork& network;
   const Population& population;
   const VehicleCodec& codec;
-  const HazardBlocking& hazard_blocking;
   RouteChooser routes;
   uint64_t seed;
   Tick tick;

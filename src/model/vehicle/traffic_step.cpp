@@ -1,13 +1,11 @@
 #include "model/vehicle/traffic_step.h"
 
 #include "model/vehicle/lane_changes.h"
-#include "model/vehicle/parking_admission.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/vehicle_advance.h"
 #include "model/vehicle/vehicle_births.h"
 #include "model/vehicle/vehicle_driving.h"
 #include "model/vehicle/vehicle_parking.h"
-#include "world/road_ranges.h"
 
 namespace throng {
 namespace {
@@ -15,11 +13,7 @@ namespace {
 /// Removes owned[index] if it has reached an `arrival`, and otherwise tallies it.
 void tally_vehicle(const StepCall& call, uint32_t index, const Arrival* arrival) {
   if (arrival == nullptr) return call.tally_remaining_entity(call.output.next[index]);
-  if (arrival->exit != kNoIndex) {
-    call.output.tally.exit_counts.add_count(arrival->exit);
-    call.output.tally.add_count(TallyKind::kExitPassengers, arrival->exit,
-                                call.get_population().count_passengers(call.owned[index]));
-  }
+  if (arrival->exit != kNoIndex) call.output.tally.exit_counts.add_count(arrival->exit);
   call.remove_entity(index);
 }
 
@@ -81,44 +75,15 @@ template <typename T>
   __builtin_prefetch(&network.lanes[turn.to_lane]);
 }
 
-/// Removes the admitted `vehicle`, and takes its parking space from the counter, as far as they are owned.
-void park_at_exit(const StepCall& call, const Traffic& traffic, const Vehicle& vehicle) {
-  const Arrival& arrival = traffic.network.arrivals[vehicle.planned_arrival];
-  call.visit_owned(EntityClass::kParkingCounter, [&](uint32_t index) {
-    if (call.owned[index].id == kFirstParkingCounterId + arrival.exit) --call.output.next[index].progress;
-  });
-  if (vehicle.owned_index == kNoIndex) return;
-  call.output.tally.add_count(TallyKind::kParkedCars, arrival.exit);
-  tally_vehicle(call, vehicle.owned_index, &arrival);
-}
-
-/// Omits the dormant car origins.
-template <typename Visitor>
-void visit_owned_spawn_points(const StepCall& call, const Visitor& visit) {
-  for (const EntityClass entity_class : kVehicleSpawnClasses) {
-    call.visit_owned(entity_class, [&](uint32_t index) {
-      if (call.owned[index].is_wide()) visit(index);
-    });
-  }
-}
-
 void finish_spawn_point_step(const StepCall& call, const RoadConditions& conditions, uint32_t index) {
   Entity& spawn_point = call.output.next[index];
   advance_spawn_point(conditions, spawn_point, call.output.births);
   if (spawn_point.progress != call.owned[index].progress &&
-      conditions.population.count_agents(spawn_point) == 0) {
+      spawn_point.progress == conditions.population.cohorts[spawn_point.cohort].count) {
     call.remove_entity(index);
   } else {
     call.tally_remaining_entity(spawn_point);
   }
-}
-
-/// Follows finish_spawn_point_step.
-void finish_car_origin_step(const StepCall& call, const RoadConditions& conditions, uint32_t index) {
-  Entity& origin = call.output.next[index];
-  if (!origin.is_wide()) call.tally_remaining_entity(origin);
-  if (is_decision_tick(call.tick + 1) && call.get_population().count_persons(origin) > 0)
-    update_dormancy(conditions, origin);
 }
 
 }  // namespace
@@ -130,29 +95,26 @@ void TrafficStep::step_traffic(const StepCall& call, const VehicleRules::Tables&
     continue_vehicles(call, conditions);
   } else if (load_entities(call, conditions)) {
     lanes_.load_vehicles(tables.network, vehicles_);
-    sensor_.load_pedestrians(tables.crossings, call.get_population(), call.tick, pedestrians_);
+    sensor_.load_pedestrians(tables.crossings, call.tick, pedestrians_);
     const Traffic traffic = {conditions, vehicles_, lanes_, sensor_};
     limits_.assign(vehicles_.size(), {});
     follow_leaders(traffic, limits_);
     if (is_congestion_sample_due(call.tick)) sample_congestion(call, traffic);
     decide_all(call, traffic);
   }
-  visit_owned_spawn_points(call, [&](uint32_t index) { finish_spawn_point_step(call, conditions, index); });
-  call.visit_owned(EntityClass::kCarOrigin,
-                   [&](uint32_t index) { finish_car_origin_step(call, conditions, index); });
+  call.visit_owned(EntityClass::kVehicleSpawnPoint,
+                   [&](uint32_t index) { finish_spawn_point_step(call, conditions, index); });
 }
 
 void TrafficStep::continue_vehicles(const StepCall& call, const RoadConditions& conditions) {
   const bool has_closure_change = conditions.routes.has_closure_change();
   nonlinear_indices_.clear();
-  const auto visit_vehicle = [&](uint32_t index) {
+  call.visit_owned(EntityClass::kVehicle, [&](uint32_t index) {
     if (is_step_linear(call.output.next[index], call.tick) && !has_closure_change)
       return step_linearly(call, index);
     nonlinear_indices_.push_back(index);
     __builtin_prefetch(&conditions.network.lanes[get_vehicle_lane(call.owned[index])]);
-  };
-  for (const EntityClass entity_class : {EntityClass::kVehicle, EntityClass::kBus})
-    call.visit_owned(entity_class, visit_vehicle);
+  });
   for (const uint32_t index : nonlinear_indices_)
     prefetch_path(conditions.network, get_vehicle_lane(call.owned[index]));
   for (size_t row = 0; row < nonlinear_indices_.size(); ++row) {
@@ -171,7 +133,6 @@ bool TrafficStep::load_entities(const StepCall& call, const RoadConditions& cond
   vehicle_keys_.clear();
   spawn_points_.clear();
   signals_.clear();
-  parking_counters_.clear();
   pedestrians_.clear();
   bool has_owned_traffic = false;
   for (const uint32_t index : call.workspace.wide_indices) {
@@ -183,7 +144,7 @@ bool TrafficStep::load_entities(const StepCall& call, const RoadConditions& cond
       if (is_owned) call.tally_remaining_entity(entity);
       continue;
     }
-    if (entity.is_road_vehicle()) {
+    if (entity.get_kind() == EntityKind::kVehicle) {
       vehicle_keys_.push_back({get_vehicle_lane(entity), index});
       __builtin_prefetch(&conditions.network.lanes[get_vehicle_lane(entity)]);
     } else if (entity.get_kind() != EntityKind::kVehicleSpawnPoint) {
@@ -191,9 +152,7 @@ bool TrafficStep::load_entities(const StepCall& call, const RoadConditions& cond
       continue;
     } else if (get_entity_class(entity) == EntityClass::kSignal) {
       signals_.push_back({get_signal_junction(entity), decode_signal(entity), is_owned ? index : kNoIndex});
-    } else if (get_entity_class(entity) == EntityClass::kParkingCounter) {
-      parking_counters_.push_back(&entity);
-    } else if (does_spawn_vehicles(entity)) {
+    } else {
       spawn_points_.push_back(&entity);
     }
     has_owned_traffic = true;
@@ -227,12 +186,8 @@ void TrafficStep::decide_all(const StepCall& call, const Traffic& traffic) {
   for (const Entity* spawn_point : spawn_points_) add_birth_insertions(traffic, *spawn_point, insertions_);
   insertions_.sort_insertions();
 
-  const std::vector<uint32_t> admitted_indices = admit_to_parking(traffic, parking_counters_);
-  for (const uint32_t index : admitted_indices) park_at_exit(call, traffic, vehicles_[index]);
   for (const Vehicle& vehicle : vehicles_) {
-    if (vehicle.owned_index == kNoIndex ||
-        std::ranges::binary_search(admitted_indices, traffic.get_index(vehicle)))
-      continue;
+    if (vehicle.owned_index == kNoIndex) continue;
     const DrivingLimits& limits = limits_[traffic.get_index(vehicle)];
     if (vehicle.is_driving() && can_skip_decision(traffic, vehicle, limits)) {
       call.tally_remaining_entity(call.owned[vehicle.owned_index]);
@@ -249,7 +204,7 @@ void TrafficStep::decide_all(const StepCall& call, const Traffic& traffic) {
   for (const SignalEntity& signal : signals_) {
     if (signal.owned_index != kNoIndex) encode_signal(signal.state, call.output.next[signal.owned_index]);
   }
-  visit_owned_spawn_points(call, [&](uint32_t index) {
+  call.visit_owned(EntityClass::kVehicleSpawnPoint, [&](uint32_t index) {
     decide_births(traffic, insertions_, call.output.next[index], call.output.births);
   });
 }
@@ -261,7 +216,7 @@ void TrafficStep::sample_congestion(const StepCall& call, const Traffic& traffic
     if (vehicle.owned_index != kNoIndex && vehicle.is_driving())
       add_queue_term(traffic.network, vehicle, call.output.congestion_sums);
   }
-  visit_owned_spawn_points(call, [&](uint32_t index) {
+  call.visit_owned(EntityClass::kVehicleSpawnPoint, [&](uint32_t index) {
     sample_birth_queue(traffic, call.owned[index], call.output.congestion_sums);
   });
 }

@@ -31,7 +31,6 @@ class TrafficStep {
   // The wide entities of the last decision.
   std::vector<Vehicle> vehicles_;
   std::vector<const Entity*> spawn_points_;
-  std::vector<const Entity*> parking_counters_;
   std::vector<SignalEntity> signals_;
   std::vector<const Entity*> pedestrians_;
 

@@ -27,12 +27,6 @@ enum class VehicleStage : uint8_t {
 
 /// A parked vehicle was born without a route, and has not driven yet. It can start at any origin of its flow.
 inline constexpr uint8_t kAtOriginFlag = 0x10;
-/// A parked bus is at the end of its leg, and stays until it gets another.
-inline constexpr uint8_t kAtStopFlag = 0x20;
-
-inline bool is_at_stop(const Entity& bus) {
-  return bus.is_parked() && (bus.flags & kAtStopFlag) != 0;
-}
 
 inline constexpr RandomPurpose kAccelerationPurpose = offset_purpose(RandomPurpose::kVehicleRules, 0);
 inline constexpr RandomPurpose kLaneChangePurpose = offset_purpose(RandomPurpose::kVehicleRules, 1);
@@ -43,17 +37,11 @@ inline constexpr RandomPurpose kDriverPurpose = offset_purpose(RandomPurpose::kV
 /// Exceeds every distance and step, and can be added to one without overflow.
 inline constexpr int32_t kUnlimitedMm = std::numeric_limits<int32_t>::max() / 2;
 
-/// The classes that give birth to vehicles.
-inline constexpr std::array kVehicleSpawnClasses = {EntityClass::kVehicleSpawnPoint, EntityClass::kCarOrigin};
-
-inline bool does_spawn_vehicles(const Entity& entity) {
-  return entity.get_kind() == EntityKind::kVehicleSpawnPoint &&
-         entity.id < get_class_info(EntityClass::kSignal).first_id;
-}
-
 /// These read pedestrians beyond kInteractionRangeMm. A signal reads none.
 inline bool is_vehicle_or_its_spawn_point(const Entity& entity) {
-  return entity.is_road_vehicle() || does_spawn_vehicles(entity);
+  return entity.get_kind() == EntityKind::kVehicle ||
+         (entity.get_kind() == EntityKind::kVehicleSpawnPoint &&
+          get_entity_class(entity) == EntityClass::kVehicleSpawnPoint);
 }
 
 /// The turns that a vehicle may take, nearest first. Each is an index in Lane::turns of the lane before it.
@@ -116,9 +104,6 @@ struct Vehicle {
   /// Entity::flags.
   uint8_t flags = static_cast<uint8_t>(EntityKind::kVehicle) | Entity::kWideFlag;
 
-  bool is_bus() const { return id - Entity::kFirstBusId < Entity::kCarrierIdCount; }
-  /// Whether it stops before `arrival`, instead of passing it and being removed.
-  bool stops_before(const Arrival& arrival) const { return arrival.parking_count != 0 || is_bus(); }
   bool is_driving() const { return stage == VehicleStage::kDriving; }
   bool is_parked() const { return stage == VehicleStage::kParked; }
   /// Whether it is about to appear on its lane, and has no body yet.
@@ -174,12 +159,11 @@ inline int32_t measure_arrival_distance_mm(const RoadNetwork& network, const Veh
          vehicle.length_mm;
 }
 
-/// Moves the driving `vehicle` by its step. Returns the arrival that removes it, or null.
+/// Moves the driving `vehicle` by its step. Returns the arrival that it reaches, or null.
 inline const Arrival* move_vehicle(const RoadNetwork& network, Vehicle& vehicle) {
   vehicle.offset_mm += vehicle.step_mm;
-  if (measure_arrival_distance_mm(network, vehicle) > 0) return nullptr;
-  const Arrival& arrival = network.arrivals[vehicle.planned_arrival];
-  return vehicle.stops_before(arrival) ? nullptr : &arrival;
+  return measure_arrival_distance_mm(network, vehicle) > 0 ? nullptr
+                                                           : &network.arrivals[vehicle.planned_arrival];
 }
 
 /// A point of a path: `offset_mm` is along the lane or the turn of `segment`.

@@ -57,18 +57,10 @@ int32_t measure_open_distance_mm(const RoadConditions& conditions, const Vehicle
     // It never stops for good with its rear in the junction before the lane.
     const int32_t min_stop_mm = std::max(front_mm, vehicle.length_mm);
     int32_t stop_mm = conditions.routes.find_closed_offset_mm(part.lane, min_stop_mm);
-    if (conditions.hazard_blocking.has_started(conditions.tick))
-      stop_mm = std::min(stop_mm, conditions.hazard_blocking.find_stop_offset_mm(
-                                      network, part.lane, min_stop_mm, part.turn, conditions.tick));
     if (part.turn != kNoIndex) {
       if (!conditions.routes.is_turn_open(part.turn)) stop_mm = std::min(stop_mm, lane.length_mm);
     } else if (vehicle.planned_arrival != kNoIndex) {
-      const Arrival& arrival = network.arrivals[vehicle.planned_arrival];
-      if (vehicle.stops_before(arrival)) {
-        stop_mm = std::min({stop_mm, std::max(arrival.offset_mm, min_stop_mm), lane.length_mm});
-      } else if (arrival.offset_mm <= stop_mm) {
-        return;
-      }
+      if (network.arrivals[vehicle.planned_arrival].offset_mm <= stop_mm) return;
     } else {
       stop_mm = std::min(stop_mm, lane.length_mm);
       if (vehicle.planned_turn == kNoIndex)

@@ -4,7 +4,6 @@
 #include <bit>
 #include <ranges>
 
-#include "model/vehicle/birth_schedule.h"
 #include "model/vehicle/car_following.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/vehicle_advance.h"
@@ -30,35 +29,25 @@ constexpr uint32_t kMaxBirthQueueCount = 15;
 /// all.
 constexpr uint32_t kMaxStarvedQueueCount = 200;
 
-/// A car origin is awake from this long before its next car is due. Its rivals read it from the second
-/// decision before that.
-constexpr Tick kWakeLeadTicks = 3 * kTicksPerDecision;
-
-void make_origin_dormant(const BirthSchedule& schedule, Entity& origin) {
-  origin.timer = schedule.draw_delay_ticks(0);
-  origin.flags &= ~Entity::kWideFlag;
-}
-
-BirthSchedule make_schedule(const RoadConditions& conditions, const Entity& spawn_point) {
-  return {conditions.tables, spawn_point, conditions.tick};
-}
-
 /// The vehicles of `spawn_point` that are not born, and are due by `tick`.
 uint32_t count_due_vehicles(const RoadConditions& conditions, const Entity& spawn_point, Tick tick) {
-  return make_schedule(conditions, spawn_point).count_due(tick);
+  const Cohort& cohort = conditions.population.cohorts[spawn_point.cohort];
+  const auto indices = std::views::iota(spawn_point.progress, cohort.count);
+  const auto is_due = [&](uint32_t index) { return cohort.get_due_tick(index) <= tick; };
+  return std::ranges::partition_point(indices, is_due) - indices.begin();
 }
 
 /// The least delay of the vehicle `index` after the next one; above kTicksPerDecision if it is not due in
 /// this second.
 int32_t compute_min_delay_ticks(const RoadConditions& conditions, const Entity& spawn_point, uint32_t index) {
-  const BirthSchedule schedule = make_schedule(conditions, spawn_point);
-  if (index >= schedule.count_unborn()) return kUnlimitedMm;
-  const int64_t delay_ticks = int64_t{schedule.compute_due_tick(index)} - conditions.tick;
+  const Cohort& cohort = conditions.population.cohorts[spawn_point.cohort];
+  if (spawn_point.progress + index >= cohort.count) return kUnlimitedMm;
+  const int64_t delay_ticks = int64_t{cohort.get_due_tick(spawn_point.progress + index)} - conditions.tick;
   return static_cast<int32_t>(std::clamp<int64_t>(delay_ticks, 1, kUnlimitedMm));
 }
 
 bool is_origin_open(const RoadConditions& conditions, const Entity& spawn_point, uint32_t origin) {
-  const VehicleFlow& flow = conditions.codec.find_start_flow(spawn_point);
+  const VehicleFlow& flow = conditions.codec.get_flow(spawn_point.cohort);
   return conditions.network.is_open(conditions.network.get_origins(flow)[origin].closables,
                                     conditions.routes.get_closures());
 }
@@ -68,7 +57,7 @@ template <typename Visitor>
 void visit_birth_lanes(const RoadConditions& conditions, const Entity& spawn_point, uint32_t excluded_lanes,
                        const Visitor& visit) {
   constexpr uint32_t kMaxCount = SpawnState::kMaxIndexCount;
-  const auto origins = conditions.network.get_origins(conditions.codec.find_start_flow(spawn_point));
+  const auto origins = conditions.network.get_origins(conditions.codec.get_flow(spawn_point.cohort));
   uint32_t first_index = 0;
   for (uint8_t origin = 0; origin < std::min<size_t>(origins.size(), kMaxCount); ++origin) {
     const uint32_t lane_count =
@@ -85,7 +74,7 @@ void visit_birth_lanes(const RoadConditions& conditions, const Entity& spawn_poi
 Vehicle make_next_vehicle(const RoadConditions& conditions, const Entity& spawn_point,
                           const PendingBirth& birth) {
   Vehicle vehicle = conditions.codec.make_birth(spawn_point, birth);
-  vehicle.id = make_schedule(conditions, spawn_point).get_id(0);
+  vehicle.id = conditions.population.cohorts[spawn_point.cohort].first_id + spawn_point.progress;
   return vehicle;
 }
 
@@ -100,7 +89,7 @@ bool does_route_return(const RoadConditions& conditions, const Entity& spawn_poi
                        const PendingBirth& birth) {
   const RoadNetwork& network = conditions.network;
   const Vehicle vehicle = make_next_vehicle(conditions, spawn_point, birth);
-  const auto origins = network.get_origins(conditions.codec.find_start_flow(spawn_point));
+  const auto origins = network.get_origins(conditions.codec.get_flow(spawn_point.cohort));
   Route route = conditions.routes.find_route(vehicle, vehicle.lane, vehicle.offset_mm);
   for (int count = 0; count < kMaxReturnStreetCount && route.turn != kNoIndex; ++count) {
     const uint32_t lane = network.turns[route.turn].to_lane;
@@ -177,8 +166,6 @@ void append_birth(const RoadConditions& conditions, const Vehicle& vehicle, Enti
                   std::vector<Entity>& births) {
   conditions.codec.encode_vehicle(vehicle, conditions.tick + 1, births.emplace_back());
   ++spawn_point.progress;
-  if (get_entity_class(spawn_point) == EntityClass::kCarOrigin)
-    spawn_point.progress -= conditions.population.count_persons(births.back()) << kCarOriginBirthBitCount;
 }
 
 void append_parked_births(const RoadConditions& conditions, Entity& spawn_point,
@@ -198,13 +185,13 @@ void append_parked_births(const RoadConditions& conditions, Entity& spawn_point,
 /// kRoomHorizonMm on that lane.
 uint32_t compute_max_birth_queue_count(const Traffic& traffic, const Vehicle& birth) {
   const bool is_one_way = traffic.network.get_street(birth.lane).opposite == kNoIndex;
-  const RoadSlice& origins = traffic.codec.find_start_flow(birth).origins;
+  const RoadSlice& origins = traffic.codec.get_flow(birth.cohort).origins;
   bool is_starved = false;
   for (const LaneEntry& entry : traffic.lanes.find_followers(birth.lane, birth.offset_mm + kRoomHorizonMm)) {
     if (entry.offset_mm < birth.offset_mm - kRoomHorizonMm) break;
     if (is_one_way && entry.step_mm < kQueueStepMm) return 0;
     is_starved |= entry.step_mm < kQueueStepMm ||
-                  (entry.offset_mm >= 0 && traffic.codec.find_start_flow(*entry.vehicle).origins != origins);
+                  (entry.offset_mm >= 0 && traffic.codec.get_flow(entry.vehicle->cohort).origins != origins);
   }
   return is_starved ? kMaxStarvedQueueCount : kMaxBirthQueueCount;
 }
@@ -229,7 +216,7 @@ std::vector<BirthOption> list_birth_options(const Traffic& traffic, const Insert
     const uint32_t lane_count = traffic.network.get_street(vehicle.lane).lanes.count;
     if (route.has_route())
       options.push_back(
-          {birth, insertion, {route.cost_ms, (birth.lane + get_next_birth(spawn_point)) % lane_count}});
+          {birth, insertion, {route.cost_ms, (birth.lane + spawn_point.progress) % lane_count}});
   });
   std::ranges::stable_sort(options, {}, &BirthOption::rank);
   return options;
@@ -270,44 +257,30 @@ uint8_t choose_pending_births(const Traffic& traffic, const InsertionSet& insert
 
 void create_vehicle_spawn_points(const VehicleRules::Tables& tables, const Box3& box,
                                  std::vector<Entity>& entities) {
-  const Population& population = tables.population;
-  const auto add_entity = [&](EntityId id, uint32_t flow, uint32_t cohort, uint32_t person_count) {
+  for (uint32_t flow = 0; flow < tables.network.flows.size(); ++flow) {
+    const auto cohort = static_cast<uint16_t>(tables.population.first_vehicle_cohort + flow);
     const Point3& position = tables.network.flows[flow].position;
-    if (!box.contains(position)) return;
-    entities.push_back({.id = id,
+    if (tables.population.cohorts[cohort].count == 0 || !box.contains(position)) continue;
+    entities.push_back({.id = kFirstVehicleSpawnPointId + flow,
                         .position = position,
-                        .progress = person_count << kCarOriginBirthBitCount,
-                        .cohort = static_cast<uint16_t>(cohort),
+                        .cohort = cohort,
                         .flags = static_cast<uint8_t>(EntityKind::kVehicleSpawnPoint) | Entity::kWideFlag});
-    if (person_count > 0) make_origin_dormant({tables, entities.back(), 0}, entities.back());
-  };
-  for (uint32_t cohort = population.first_vehicle_cohort; cohort < population.cohorts.size(); ++cohort) {
-    const uint32_t flow = cohort - population.first_vehicle_cohort;
-    if (population.cohorts[cohort].count > 0 && population.cohorts[cohort].is_households == 0)
-      add_entity(kFirstVehicleSpawnPointId + flow, flow, cohort, 0);
-  }
-  const auto get_x = [&](const CarOrigin& origin) { return tables.network.flows[origin.flow].position.x; };
-  const auto first = population.car_origins.begin();
-  for (auto origin = std::ranges::lower_bound(population.car_origins, box.min.x, {}, get_x);
-       origin != population.car_origins.end() && get_x(*origin) < box.max.x; ++origin) {
-    add_entity(kFirstCarOriginId + static_cast<EntityId>(origin - first), origin->flow, origin->cohort,
-               origin->person_count);
   }
 }
 
 void add_birth_insertions(const Traffic& traffic, const Entity& spawn_point, InsertionSet& insertions) {
   const int32_t min_delay_ticks = compute_min_delay_ticks(traffic, spawn_point, 0);
   if (min_delay_ticks > kTicksPerDecision) return;
-  const BirthSchedule schedule = make_schedule(traffic, spawn_point);
+  const Cohort& cohort = traffic.population.cohorts[spawn_point.cohort];
   // Flows that are due together progress at the same relative rate.
-  const uint32_t share = schedule.compute_born_share();
+  const auto share = static_cast<uint32_t>((uint64_t{spawn_point.progress} << 32) / cohort.count);
   const uint32_t excluded_lanes = decode_spawn_state(spawn_point).excluded_lanes;
   visit_birth_lanes(traffic, spawn_point, excluded_lanes, [&](const PendingBirth& birth, uint32_t) {
     std::optional<Insertion> insertion =
         plan_insertion(traffic, traffic.codec.make_birth(spawn_point, birth), min_delay_ticks);
     if (!insertion) return;
-    insertion->order = {get_insertion_rank(spawn_point.stall), schedule.compute_due_tick(0), share,
-                        spawn_point.id};
+    insertion->order = {get_insertion_rank(spawn_point.stall), cohort.get_due_tick(spawn_point.progress),
+                        share, spawn_point.id};
     insertions.add_insertion(*insertion);
   });
 }
@@ -345,22 +318,6 @@ void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, 
   encode_spawn_state(state, spawn_point);
 }
 
-void update_dormancy(const RoadConditions& conditions, Entity& origin) {
-  const Tick wake_tick = conditions.tick + kWakeLeadTicks;
-  if (origin.is_wide()) {
-    const BirthSchedule schedule = make_schedule(conditions, origin);
-    if (origin.location == 0 && origin.timer == 0 && schedule.compute_due_tick(0) > wake_tick)
-      make_origin_dormant(schedule, origin);
-    return;
-  }
-  const Tick start_tick = find_zone_start_tick(conditions.tables.starts,
-                                               conditions.population.cohorts[origin.cohort], conditions.tick);
-  if (start_tick == kNoTick || start_tick + origin.timer > wake_tick) return;
-  // Nobody has listed the pedestrians near it, so it must not read them in its first decision.
-  encode_spawn_state({.excluded_lanes = UINT16_MAX}, origin);
-  origin.flags |= Entity::kWideFlag;
-}
-
 void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, KeyedSums& sums) {
   const uint32_t due_count = count_due_vehicles(traffic, spawn_point, traffic.tick);
   if (due_count == 0) return;
@@ -371,22 +328,6 @@ void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, Keyed
     if (const uint32_t max_count = compute_max_birth_queue_count(traffic, vehicle); max_count > 0)
       add_birth_queue_term(vehicle.lane, std::min(due_count / lane_count, max_count), sums);
   });
-}
-
-OverdueBirths find_overdue_births(const VehicleRules::Tables& tables, const Entity& entity, Tick tick) {
-  if (!entity.is_wide() || !does_spawn_vehicles(entity) || entity.is_trapped() || tick < kTicksPerDecision)
-    return {};
-  const uint32_t count = BirthSchedule(tables, entity, tick - 1).count_due(tick - kTicksPerDecision);
-  auto lane = static_cast<uint32_t>(std::countr_one(decode_spawn_state(entity).excluded_lanes));
-  if (count == 0 || lane == SpawnState::kMaxIndexCount) return {};
-  const auto origins = tables.network.get_origins(tables.codec.find_start_flow(entity));
-  uint8_t origin = 0;
-  for (; origin + 1U < origins.size(); ++origin) {
-    const uint32_t lane_count = tables.network.streets[origins[origin].street].lanes.count;
-    if (lane < lane_count) break;
-    lane -= lane_count;
-  }
-  return {count, tables.codec.make_birth(entity, {.origin = origin})};
 }
 
 }  // namespace throng

@@ -6,8 +6,8 @@
 #include "model/vehicle/lane_insertions.h"
 #include "model/vehicle/traffic.h"
 
-// The spawn points of vehicle flows, and car origins (docs/vehicles.md#births-and-arrivals). One decides the
-// births of a second with the vehicles, and creates each in its tick without reading any entity.
+// The spawn points of vehicle flows (docs/vehicles.md#births-and-arrivals). One decides the births of a
+// second with the vehicles, and creates each in its tick without reading any entity.
 
 namespace throng {
 
@@ -26,24 +26,9 @@ void decide_births(const Traffic& traffic, const InsertionSet& insertions, Entit
 /// The part of every step, after any decision: appends the births of the next tick.
 void advance_spawn_point(const RoadConditions& conditions, Entity& spawn_point, std::vector<Entity>& births);
 
-/// For a car origin, at the end of the step before a decision, which also ends every round. One whose next
-/// car is not due soon is dormant: it lacks Entity::kWideFlag, reads nothing and is not read, and the
-/// functions above do not apply to it.
-void update_dormancy(const RoadConditions& conditions, Entity& origin);
-
 /// Adds the vehicles that wait to be born to the queues of their lanes, so that others avoid these.
 /// It omits a one-way street with a queue at the origin. They would outweigh the differences between the
 /// queues of a one-way grid, which then locks often.
 void sample_birth_queue(const Traffic& traffic, const Entity& spawn_point, KeyedSums& sums);
-
-struct OverdueBirths {
-  uint32_t count = 0;
-  /// At the first of the origins that the spawn point uses.
-  Vehicle first;
-};
-
-/// The vehicles that were due at least a second before `tick` and have a route, but are not born; none unless
-/// `entity` creates vehicles.
-OverdueBirths find_overdue_births(const VehicleRules::Tables& tables, const Entity& entity, Tick tick);
 
 }  // namespace throng

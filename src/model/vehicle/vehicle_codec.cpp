@@ -68,10 +68,9 @@ void encode_spawn_state(const SpawnState& state, Entity& spawn_point) {
   spawn_point.stage = static_cast<uint8_t>(state.excluded_lanes >> 8);
 }
 
-VehicleCodec::VehicleCodec(const World& world, uint32_t network)
-    : network_(view_road_network(world.get_file()).select_network(network)),
-      first_cohort_(world.get_population().first_vehicle_cohort),
-      population_(&world.get_population()) {
+VehicleCodec::VehicleCodec(const World& world)
+    : network_(view_road_network(world.get_file())),
+      first_cohort_(world.get_population().first_vehicle_cohort) {
   if (network_.lanes.size() > 1U << kLaneBitCount)
     throw InputError("the roads have {} lanes; the limit is {}", network_.lanes.size(), 1U << kLaneBitCount);
   for (uint32_t destination = 0; destination < network_.destinations.size(); ++destination) {
@@ -224,7 +223,7 @@ Point3 VehicleCodec::compute_parked_position(const Vehicle& vehicle) const {
 
 Vehicle VehicleCodec::make_birth(const Entity& spawn_point, const PendingBirth& birth) const {
   const VehicleFlow& flow = get_flow(spawn_point.cohort);
-  const VehicleOrigin& origin = network_.get_origins(find_start_flow(spawn_point))[birth.origin];
+  const VehicleOrigin& origin = network_.get_origins(flow)[birth.origin];
   const Street& street = network_.streets[origin.street];
   return {.id = spawn_point.id,
           .lane = street.lanes.first + birth.lane,
@@ -239,9 +238,9 @@ Vehicle VehicleCodec::make_birth(const Entity& spawn_point, const PendingBirth& 
 }
 
 void VehicleCodec::append_vehicles(const Entity& entity, Tick tick, std::vector<Vehicle>& vehicles) const {
-  if (entity.is_road_vehicle()) {
+  if (entity.is_agent()) {
     vehicles.push_back(decode_vehicle(entity, tick));
-  } else if (does_spawn_vehicles(entity)) {
+  } else if (get_entity_class(entity) == EntityClass::kVehicleSpawnPoint) {
     for (const PendingBirth& birth : decode_spawn_state(entity).births) {
       if (birth.delay_ticks != 0) vehicles.push_back(make_birth(entity, birth));
     }

@@ -20,9 +20,8 @@
 //             high 4 bits: Vehicle::restriction
 //   heading   Vehicle::detour
 // The state of a spawn point:
-//   progress         the index of its next vehicle, and for a car origin its persons (household_row.h)
+//   progress         the index of its next vehicle
 //   location, timer  16 bits for each pending birth: its origin, delay and speed
-//   timer            of a dormant car origin: the delay of its next car
 //   speed            4 bits for each pending birth: its lane
 //   heading, stage   SpawnState::excluded_lanes
 
@@ -71,28 +70,15 @@ inline uint32_t get_vehicle_lane(const Entity& vehicle) {
   return vehicle.location & ((1U << kLaneBitCount) - 1);
 }
 
-/// For how long the standing `vehicle`, of the state of `tick`, has stood; modulo kStopPeriodSeconds.
-inline uint32_t count_parked_seconds(const Entity& vehicle, Tick tick) {
-  return (tick / kTicksPerDecision - (vehicle.timer >> 16)) % kStopPeriodSeconds;
-}
-
 /// `tick` is always that of the state that contains the entity.
 class VehicleCodec {
  public:
   /// `world` must outlive the codec. Throws InputError if it has more lanes than an Entity can address.
-  explicit VehicleCodec(const World& world, uint32_t network = 0);
+  explicit VehicleCodec(const World& world);
 
-  /// Has the destination and the length of the cohort's vehicles.
   const VehicleFlow& get_flow(uint16_t cohort) const { return network_.flows[cohort - first_cohort_]; }
 
-  /// Has the origins of the vehicle or spawn point `entity`.
-  const VehicleFlow& find_start_flow(const auto& entity) const {
-    return network_.flows[population_->find_start_flow(entity.id, entity.cohort)];
-  }
-
   Vehicle decode_vehicle(const Entity& entity, Tick tick) const;
-  /// All but the plan.
-  Vehicle decode_path(const Entity& entity, Tick tick) const;
 
   /// Writes every field of `entity`, which is the vehicle's state in the tick before, or a default one.
   void encode_vehicle(const Vehicle& vehicle, Tick tick, Entity& entity) const;
@@ -108,6 +94,8 @@ class VehicleCodec {
   void append_vehicles(const Entity& entity, Tick tick, std::vector<Vehicle>& vehicles) const;
 
  private:
+  /// All but the plan.
+  Vehicle decode_path(const Entity& entity, Tick tick) const;
   /// Sets the position, the velocity and the high flags of `entity`, which has those of the tick before.
   void encode_motion(const Vehicle& vehicle, Tick tick, Entity& entity) const;
   Point3 compute_parked_position(const Vehicle& vehicle) const;
@@ -116,7 +104,6 @@ class VehicleCodec {
 
   RoadNetwork network_;
   uint32_t first_cohort_;
-  const Population* population_;
 };
 
 }  // namespace throng

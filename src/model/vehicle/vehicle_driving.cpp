@@ -199,7 +199,6 @@ void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertio
                             const DrivingLimits& limits, Vehicle& vehicle) {
   const Vehicle committed = vehicle;
   const bool has_route = update_route(traffic, limits, vehicle);
-  if (try_park_at_stop(traffic, vehicle)) return;
   const bool is_on_lane = vehicle.grants.is_empty();
   if ((!has_route && is_on_lane && vehicle.step_mm == 0) ||
       (limits.granted_turn == kNoIndex && is_gridlocked(traffic, vehicle, kParkingTimeoutSeconds))) {

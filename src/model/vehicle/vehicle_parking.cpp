@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "world/road_ranges.h"
-#include "world/stop_queue.h"
-
 namespace throng {
 namespace {
 
@@ -14,9 +11,6 @@ constexpr int32_t kMinParkingSeconds = 5;
 constexpr uint32_t kTurnRoundPenaltyMs = 15'000;
 /// One that waits for a gap compares the directions in one of this many seconds.
 constexpr uint32_t kDirectionPeriodSeconds = 8;
-
-/// From this Vehicle::stall on, a bus parks short of its stop.
-constexpr uint8_t kHeldUpParkingSeconds = 8;
 
 /// A rear's position on a street, and the route from there.
 struct ParkingSite {
@@ -38,7 +32,7 @@ ParkingSite find_best_site(const RoadConditions& conditions, const Vehicle& vehi
       best = {lane, offset_mm, cost_ms};
   };
   if (vehicle.has_flag(kAtOriginFlag)) {
-    for (const VehicleOrigin& origin : network.get_origins(conditions.codec.find_start_flow(vehicle))) {
+    for (const VehicleOrigin& origin : network.get_origins(conditions.codec.get_flow(vehicle.cohort))) {
       if (network.is_open(origin.closables, conditions.routes.get_closures()))
         compare_site(origin.street, origin.offset_mm);
     }
@@ -55,7 +49,7 @@ ParkingSite find_best_site(const RoadConditions& conditions, const Vehicle& vehi
 }
 
 bool is_ready_to_reenter(const RoadConditions& conditions, const Vehicle& vehicle) {
-  return !vehicle.has_flag(Entity::kTrappedFlag | kAtStopFlag) &&
+  return !vehicle.has_flag(Entity::kTrappedFlag) &&
          vehicle.count_standing_seconds(conditions.get_second()) >= kMinParkingSeconds;
 }
 
@@ -69,38 +63,17 @@ uint32_t choose_reentry_lane(const RoadConditions& conditions, const Vehicle& ve
 }  // namespace
 
 void park_vehicle(const RoadConditions& conditions, Vehicle& vehicle) {
-  leave_lane(conditions.network, conditions.get_second(), vehicle);
-  update_trapped_flag(conditions, vehicle);
-}
-
-bool try_park_at_stop(const RoadConditions& conditions, Vehicle& vehicle) {
-  if (!vehicle.is_bus()) return false;
-  const bool is_held_up = vehicle.stall >= kHeldUpParkingSeconds && vehicle.grants.is_empty();
-  if (measure_arrival_distance_mm(conditions.network, vehicle) >
-      (is_held_up ? kHeldUpParkingRangeMm : kParkingRangeMm))
-    return false;
-  const PathLane last = get_last_lane(conditions.network, vehicle);
-  if (last.lane != vehicle.lane) vehicle.restriction = 0;
-  vehicle.lane = last.lane;
-  vehicle.offset_mm = last.offset_mm;
-  leave_lane(conditions.network, conditions.get_second(), vehicle);
-  // Each leg has its own allowance.
-  vehicle.detour = 0;
-  vehicle.set_flag(kAtStopFlag, true);
-  return true;
-}
-
-void leave_lane(const RoadNetwork& network, uint32_t second, Vehicle& vehicle) {
-  const int32_t max_offset_mm = network.lanes[vehicle.lane].length_mm - vehicle.length_mm;
+  const int32_t max_offset_mm = conditions.network.lanes[vehicle.lane].length_mm - vehicle.length_mm;
   vehicle.offset_mm = std::max(std::min(vehicle.offset_mm, max_offset_mm), 0);
   vehicle.step_mm = 0;
   vehicle.planned_turn = kNoIndex;
   vehicle.planned_arrival = kNoIndex;
   vehicle.grants = {};
-  vehicle.stop_second = static_cast<uint16_t>(second);
+  vehicle.stop_second = static_cast<uint16_t>(conditions.get_second());
   vehicle.stage = VehicleStage::kParked;
   vehicle.delay_ticks = 0;
   vehicle.stall = 0;
+  update_trapped_flag(conditions, vehicle);
 }
 
 void update_trapped_flag(const RoadConditions& conditions, Vehicle& vehicle) {

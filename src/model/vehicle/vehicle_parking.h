@@ -10,12 +10,6 @@ namespace throng {
 /// Takes `vehicle` off its lane, or parks a new one at its offset.
 void park_vehicle(const RoadConditions& conditions, Vehicle& vehicle);
 
-/// The same in `second`, but leaves Entity::kTrappedFlag as it is.
-void leave_lane(const RoadNetwork& network, uint32_t second, Vehicle& vehicle);
-
-/// Parks a bus that has reached the end of its leg. Returns false for any other vehicle.
-bool try_park_at_stop(const RoadConditions& conditions, Vehicle& vehicle);
-
 /// Sets Entity::kTrappedFlag of a parked vehicle exactly if it has no route in any direction.
 void update_trapped_flag(const RoadConditions& conditions, Vehicle& vehicle);
 

@@ -16,22 +16,12 @@ namespace throng {
 /// What the routes of vehicles depend on in one run, other than queues. Thread-safe.
 class VehicleRouter {
  public:
-  /// `world` must outlive the router. It serves the road network that `change` leads to, or network 0.
-  VehicleRouter(const World& world, const RunDefinition& definition,
-                const ContraflowChange& change = {kNoTick, 0});
-
-  /// A copy in which `closures` also close their closables, for good.
-  std::shared_ptr<const VehicleRouter> add_closures(std::span<const Event> closures) const;
+  /// `world` must outlive the router.
+  VehicleRouter(const World& world, const RunDefinition& definition);
 
   const RoadNetwork& get_network() const { return network_; }
-  /// Has the origins of the vehicle or spawn point `entity`.
-  const VehicleFlow& find_start_flow(const auto& entity) const {
-    return network_.flows[population_->find_start_flow(entity.id, entity.cohort)];
-  }
+  const VehicleFlow& get_flow(uint16_t cohort) const { return network_.flows[cohort - first_cohort_]; }
   uint64_t get_seed() const { return seed_; }
-
-  /// Whether the step from `tick` is the first on this network.
-  bool is_network_new(Tick tick) const { return tick > 0 && tick - 1 == change_tick_; }
 
   size_t get_state_count() const { return states_.size(); }
   /// Identifies what is closed to vehicles in the step from `tick`; zero is nothing.
@@ -46,29 +36,15 @@ class VehicleRouter {
   const RoadDelayRules& ensure_delay_rules() const;
 
  private:
-  /// The delay rules refer to `network`, and may outlive the copy that has built them.
-  struct SharedRoads {
-    explicit SharedRoads(const RoadNetwork& selected_network) : network(selected_network) {}
-
-    RoadNetwork network;
-    LazyPointer<RouteSearchGraph> graph;
-    LazyPointer<RoadDelayRules> delay_rules;
-  };
-
-  /// Computes the states from `schedule_`.
-  void list_states();
-
-  /// Its copies share them.
-  std::shared_ptr<const SharedRoads> roads_;
-  const RoadNetwork& network_;
-  const Population* population_;
+  RoadNetwork network_;
+  uint32_t first_cohort_;
   uint64_t seed_;
-  Tick change_tick_;
-  std::vector<Event> events_;
   ClosureSchedule schedule_;
   /// By state of `schedule_`.
   std::vector<uint32_t> phase_states_;
   std::vector<ClosureState> states_;
+  LazyPointer<RouteSearchGraph> graph_;
+  LazyPointer<RoadDelayRules> delay_rules_;
 };
 
 /// The vehicles' part of a congestion table. Thread-safe.
@@ -76,9 +52,9 @@ class VehicleRoutes {
  public:
   /// The routes of the table that is in force from `first_tick`, solved on `pool` for the closure states of
   /// its steps. They share the solutions of `recent_routes`, which may be null, if the queues are equal.
-  /// The events `full_exits` add to those of `router`, which must outlive them. Throws CorruptDataError.
+  /// `router` must outlive them. Throws CorruptDataError.
   VehicleRoutes(const VehicleRouter& router, Tick first_tick, ByteSpan bytes,
-                std::span<const Event> full_exits, const VehicleRoutes* recent_routes, ThreadPool& pool);
+                const VehicleRoutes* recent_routes, ThreadPool& pool);
 
   const VehicleRouter& get_router() const { return router_; }
   const RoadDelays& get_delays() const { return solutions_->delays; }
@@ -86,9 +62,6 @@ class VehicleRoutes {
   bool is_on_blocked_cycle(uint32_t lane) const { return std::ranges::binary_search(blocked_lanes_, lane); }
 
  private:
-  /// Reuses that of `recent_routes` if it is the same.
-  std::shared_ptr<const VehicleRouter> make_table_router(const VehicleRoutes* recent_routes) const;
-
   struct Solutions {
     uint32_t first_state = 0;
     Bytes queue_bytes;
@@ -96,10 +69,6 @@ class VehicleRoutes {
     std::vector<LazyPointer<RouteSolutions>> states;
   };
 
-  const VehicleRouter& run_router_;
-  std::vector<Event> full_exits_;
-  /// Null without full exits.
-  std::shared_ptr<const VehicleRouter> table_router_;
   const VehicleRouter& router_;
   std::vector<uint32_t> blocked_lanes_;
   std::shared_ptr<const Solutions> solutions_;

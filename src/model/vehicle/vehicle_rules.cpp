@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "entity/congestion_schedule.h"
 #include "model/vehicle/crossing.h"
-#include "model/vehicle/network_transfer.h"
 #include "model/vehicle/road_queues.h"
 #include "model/vehicle/traffic_step.h"
 #include "model/vehicle/vehicle_births.h"
@@ -13,20 +11,14 @@ namespace throng {
 
 VehicleRules::VehicleRules(const World& world, const RunDefinition& definition,
                            int32_t max_pedestrian_step_mm)
-    : definition_(definition),
-      footprint_(world.get_file()),
-      has_lanes_(!view_road_network(world.get_file()).flows.empty()) {
-  tables_.push_back(
-      std::make_unique<Tables>(world, definition, ContraflowChange{kNoTick, 0}, max_pedestrian_step_mm));
-  for (const ContraflowChange& change : definition.contraflows)
-    tables_.push_back(std::make_unique<Tables>(world, definition, change, max_pedestrian_step_mm));
-}
+    : tables_(std::make_unique<Tables>(world, definition, max_pedestrian_step_mm)),
+      has_lanes_(!tables_->network.flows.empty()) {}
 
 VehicleRules::~VehicleRules() = default;
 
 Reach VehicleRules::get_reach() const {
-  const RoadHeader& header = tables_[0]->network.header;
-  const CrossingTables& crossings = tables_[0]->crossings;
+  const RoadHeader& header = tables_->network.header;
+  const CrossingTables& crossings = tables_->crossings;
   return {.max_wide_displacement_mm = header.max_displacement_mm,
           .wide_range_mm = std::max(header.wide_range_mm, crossings.pedestrian_range_mm),
           .wide_pedestrian_range_mm = crossings.pedestrian_range_mm,
@@ -39,33 +31,31 @@ bool VehicleRules::is_near_lanes(const Box3& box) const {
   Box3 grown = box.get_grown(kLaneRetreatRangeMm + kMaxStepMm);
   grown.min.z = box.min.z - kMaxStepMm;
   grown.max.z = box.max.z + kMaxStepMm;
-  return !box.is_empty() && footprint_.intersects(grown);
+  return !box.is_empty() && tables_->crossings.footprint.intersects(grown);
 }
 
-const RoadFootprint& VehicleRules::get_footprint(Tick tick) const {
-  return get_tables(tick).crossings.footprint;
+const RoadFootprint& VehicleRules::get_footprint() const {
+  return tables_->crossings.footprint;
 }
 
-bool VehicleRules::is_on_lanes(const Point3& position, Tick tick) const {
-  return get_footprint(tick).contains(position);
+bool VehicleRules::is_on_lanes(const Point3& position) const {
+  return tables_->crossings.footprint.contains(position);
 }
 
 void VehicleRules::create_entities(const Box3& box, std::vector<Entity>& entities) const {
-  create_vehicle_spawn_points(*tables_[0], box, entities);
-  create_signals(tables_[0]->network, box, entities);
+  create_vehicle_spawn_points(*tables_, box, entities);
+  create_signals(tables_->network, box, entities);
 }
 
 Bytes VehicleRules::encode_congestion(uint32_t index, std::span<const KeyedSums::Entry> sums,
                                       ByteSpan previous_bytes) const {
-  return encode_road_queues(get_tables(index * kCongestionIntervalTicks).network, index, sums,
-                            previous_bytes);
+  return encode_road_queues(tables_->network, index, sums, previous_bytes);
 }
 
 std::shared_ptr<const VehicleRoutes> VehicleRules::load_routes(
-    Tick first_tick, ByteSpan bytes, std::span<const Event> full_exits,
-    const std::shared_ptr<const VehicleRoutes>& recent_routes, ThreadPool& pool) const {
-  return std::make_shared<VehicleRoutes>(get_tables(first_tick).router, first_tick, bytes, full_exits,
-                                         recent_routes.get(), pool);
+    Tick first_tick, ByteSpan bytes, const std::shared_ptr<const VehicleRoutes>& recent_routes,
+    ThreadPool& pool) const {
+  return std::make_shared<VehicleRoutes>(tables_->router, first_tick, bytes, recent_routes.get(), pool);
 }
 
 struct VehicleStep::State {
@@ -89,8 +79,6 @@ struct VehicleStep::State {
   }
 
   const VehicleRules::Tables* tables = nullptr;
-  /// Those of the next tick.
-  const VehicleRules::Tables* next_tables = nullptr;
   Tick tick = 0;
   std::span<const Entity> owned;
   std::span<const Entity> halo;
@@ -108,8 +96,7 @@ VehicleStep::~VehicleStep() = default;
 
 void VehicleStep::load_entities(const VehicleRules& rules, const StepCall& call) {
   State& state = *state_;
-  state.tables = &rules.get_tables(call.tick);
-  state.next_tables = &rules.get_tables(call.tick + 1);
+  state.tables = &rules.get_tables();
   state.tick = call.tick;
   state.owned = call.owned;
   state.halo = call.halo;
@@ -122,7 +109,6 @@ void VehicleStep::load_entities(const VehicleRules& rules, const StepCall& call)
 
 void VehicleStep::step_vehicles(const StepCall& call, const VehicleRoutes& routes) {
   state_->traffic.step_traffic(call, *state_->tables, routes);
-  if (state_->next_tables != state_->tables) transfer_traffic(call, *state_->tables, *state_->next_tables);
 }
 
 const TrafficFilter& VehicleStep::ensure_traffic_filter() const {

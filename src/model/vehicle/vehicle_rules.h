@@ -24,7 +24,7 @@ namespace throng {
 struct StepCall;
 class VehicleRoutes;
 
-/// The vehicle rules of one run. Thread-safe; `world` and `definition` must outlive it.
+/// The vehicle rules of one run. Thread-safe; `world` must outlive it.
 class VehicleRules {
  public:
   /// `max_pedestrian_step_mm` bounds the length of every pedestrian's step.
@@ -41,10 +41,10 @@ class VehicleRules {
   bool is_near_lanes(const Box3& box) const;
 
   /// The positions at which is_on_lanes is true.
-  const RoadFootprint& get_footprint(Tick tick) const;
+  const RoadFootprint& get_footprint() const;
 
-  /// Whether a pedestrian at `position` is wide in the state of `tick`.
-  bool is_on_lanes(const Point3& position, Tick tick) const;
+  /// Whether a pedestrian at `position` is wide.
+  bool is_on_lanes(const Point3& position) const;
 
   /// Appends the vehicle spawn points and the signals of tick 0 whose position is in `box`.
   void create_entities(const Box3& box, std::vector<Entity>& entities) const;
@@ -55,22 +55,14 @@ class VehicleRules {
 
   /// See the constructor of VehicleRoutes.
   std::shared_ptr<const VehicleRoutes> load_routes(Tick first_tick, ByteSpan bytes,
-                                                   std::span<const Event> full_exits,
                                                    const std::shared_ptr<const VehicleRoutes>& recent_routes,
                                                    ThreadPool& pool) const;
 
   struct Tables;
-  /// Those of the road network of the state at `tick`.
-  const Tables& get_tables(Tick tick) const {
-    return *tables_[tables_.size() == 1 ? 0 : definition_.count_contraflows(tick)];
-  }
+  const Tables& get_tables() const { return *tables_; }
 
  private:
-  const RunDefinition& definition_;
-  /// Of network 0, and then of each of RunDefinition::contraflows.
-  std::vector<std::unique_ptr<const Tables>> tables_;
-  /// Of all networks.
-  RoadFootprint footprint_;
+  std::unique_ptr<const Tables> tables_;
   bool has_lanes_;
 };
 

@@ -3,15 +3,13 @@
 #include <algorithm>
 
 #include "model/core/step_call.h"
-#include "model/exits/exit_parking.h"
 #include "model/pedestrian/pedestrian_subsystem.h"
 #include "model/vehicle/vehicle_tables.h"
 
 namespace throng {
 
 VehicleSubsystem::VehicleSubsystem(const RunRules& rules)
-    : vehicles_(*rules.world, rules.closure_definition,
-                rules.get_subsystem<PedestrianSubsystem>().max_step_mm) {}
+    : vehicles_(*rules.world, rules.definition, rules.get_subsystem<PedestrianSubsystem>().max_step_mm) {}
 
 Reach VehicleSubsystem::get_reach() const {
   return vehicles_.get_reach();
@@ -22,7 +20,7 @@ bool VehicleSubsystem::has_wide_reads(const Box3& box) const {
 }
 
 uint64_t VehicleSubsystem::get_max_wait_ticks() const {
-  const std::span<const uint32_t> end_seconds = vehicles_.get_tables(0).network.phase_end_seconds;
+  const std::span<const uint32_t> end_seconds = vehicles_.get_tables().network.phase_end_seconds;
   return end_seconds.empty() ? 0 : uint64_t{std::ranges::max(end_seconds)} * kTicksPerSecond;
 }
 
@@ -31,8 +29,7 @@ void VehicleSubsystem::create_entities(const Box3& box, std::vector<Entity>& ent
 }
 
 void VehicleSubsystem::prepare_step(const StepCall& call) const {
-  // A pedestrian that waits for a lift is wide without lanes, and then looks for traffic.
-  if (!vehicles_.has_lanes() && call.workspace.wide_indices.empty()) return;
+  if (!vehicles_.has_lanes()) return;
   call.get_buffers<VehicleSubsystem>().load_entities(vehicles_, call);
   // Vehicles read pedestrians only at a decision.
   if (!is_decision_tick(call.tick + 1)) return;
@@ -56,8 +53,7 @@ std::shared_ptr<const void> VehicleSubsystem::load_section(const SectionLoadCall
   std::shared_ptr<const Table> recent_routes;
   if (call.recent_table != nullptr)
     recent_routes = std::static_pointer_cast<const Table>(call.recent_table->sections.get(kId));
-  return vehicles_.load_routes(call.table.first_tick, call.bytes, call.table.get_section<ExitParking>(),
-                               recent_routes, call.pool);
+  return vehicles_.load_routes(call.table.first_tick, call.bytes, recent_routes, call.pool);
 }
 
 }  // namespace throng

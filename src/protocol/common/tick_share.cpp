@@ -44,10 +44,9 @@ void visit_sparse_counts(auto& share, const auto& visit) {
   visit(tally.exit_counts);
   visit(tally.door_counts);
   visit(tally.cohort_removal_counts);
-  visit(tally.keyed_counts);
 }
 
-static_assert(sizeof(StepTally) + sizeof(StateSummary) == 16 * sizeof(uint64_t) + 4 * sizeof(SparseCounts),
+static_assert(sizeof(StepTally) + sizeof(StateSummary) == 16 * sizeof(uint64_t) + 3 * sizeof(SparseCounts),
               "list_scalars or visit_sparse_counts lacks a field");
 
 }  // namespace
@@ -111,13 +110,13 @@ void decode_tick_shares(ByteSpan bytes, const std::function<void(const TickShare
       *values[std::countr_zero(mask)] += (zigzag >> 1) ^ (0 - (zigzag & 1));
     }
     uint64_t list_mask = reader.read_varint();
-    visit_sparse_counts(share, [&]<typename Integer>(BasicSparseCounts<Integer>& counts) {
+    visit_sparse_counts(share, [&](SparseCounts& counts) {
       counts = {};
       if ((std::exchange(list_mask, list_mask >> 1) & 1) == 0) return;
-      Integer index = 0;
+      uint32_t index = 0;
       for (uint64_t entry_count = reader.read_varint(); entry_count > 0; --entry_count) {
-        index += static_cast<Integer>(reader.read_varint());
-        counts.add_count(index, static_cast<Integer>(reader.read_varint()));
+        index += static_cast<uint32_t>(reader.read_varint());
+        counts.add_count(index, static_cast<uint32_t>(reader.read_varint()));
       }
     });
     if (list_mask != 0) throw CorruptDataError("a tick's share has an unknown list of counts");

@@ -1,9 +1,6 @@
 #include "runtime/http/api_json.h"
 
-#include <map>
-
 #include "base/number_text.h"
-#include "base/units.h"
 #include "storage/run_directory.h"
 #include "world/json_number.h"
 
@@ -23,9 +20,7 @@ json format_counts(const SparseCounts& counts) {
 }
 
 json format_shape(const Catalog::Shape& shape) {
-  constexpr std::array kKindNames = {"level",  "connector",       "exit",          "zone",          "door",
-                                     "road",   "evacuation_zone", "measured_area", "measured_line", "lift",
-                                     "shuttle"};
+  constexpr std::array kKindNames = {"level", "connector", "exit", "zone", "door", "road"};
   json rings = json::array();
   for (const std::vector<Point3>& ring : shape.rings) {
     json& coordinates = rings.emplace_back(json::array());
@@ -37,49 +32,8 @@ json format_shape(const Catalog::Shape& shape) {
           {"rings", std::move(rings)}};
 }
 
-json format_service(const Catalog::Service& service) {
-  const auto format_time = [](Tick ticks) {
-    return ticks == 0 ? json() : json(convert_ticks_to_seconds(ticks));
-  };
-  return {{"id", service.id},
-          {"kind", kServiceKindNames.at(static_cast<size_t>(service.kind))},
-          {"index", service.index},
-          {"capacity", service.capacity == 0 ? json() : json(service.capacity)},
-          {"startable", service.startable == kNoIndex ? json() : json(service.startable)},
-          {"first_carrier_id", service.first_carrier_id},
-          {"carrier_count", service.carrier_count},
-          {"headway", format_time(service.headway_ticks)},
-          {"dwell", format_time(service.dwell_ticks)}};
-}
-
-/// The services for which `tally` has any count.
-json format_service_counts(const StepTally& tally) {
-  std::map<uint64_t, json> services;
-  for (const auto& [kind, key] : {std::pair(TallyKind::kServiceBoardings, "boarded_count"),
-                                  {TallyKind::kServiceAlightings, "alighted_count"},
-                                  {TallyKind::kServiceWaiting, "waiting_count"}}) {
-    for (const auto [index, count] : tally.get_counts(kind)) {
-      const json zeros = {{"kind", kServiceKindNames.at(index >> 32)},
-                          {"index", static_cast<uint32_t>(index)},
-                          {"boarded_count", 0},
-                          {"alighted_count", 0},
-                          {"waiting_count", 0}};
-      services.try_emplace(index, zeros).first->second[key] = count;
-    }
-  }
-  json list = json::array();
-  for (auto& [index, service] : services) list.push_back(std::move(service));
-  return list;
-}
-
 RunLabels parse_labels(const json& input) {
   return {input.value("name", ""), input.value("owner", "")};
-}
-
-uint64_t sum_counts(const StepTally& tally, TallyKind kind) {
-  uint64_t sum = 0;
-  for (const auto [index, count] : tally.get_counts(kind)) sum += count;
-  return sum;
 }
 
 }  // namespace
@@ -236,14 +190,12 @@ void to_json(json& output, const Catalog& catalog) {
               {"layer_elevations_mm", grid.layer_elevations_mm}}},
             {"exit_ids", catalog.exit_ids},
             {"door_ids", catalog.door_ids}};
-  for (const char* key : {"levels", "cohorts", "services", "shapes"}) output[key] = json::array();
+  for (const char* key : {"levels", "cohorts", "shapes"}) output[key] = json::array();
   for (const auto& level : catalog.levels) {
     output["levels"].push_back({{"id", level.id}, {"elevation_mm", level.elevation_mm}});
   }
   for (const auto& cohort : catalog.cohorts)
-    output["cohorts"].push_back(
-        {{"id", cohort.id}, {"count", cohort.count}, {"person_count", cohort.count_persons()}});
-  for (const auto& service : catalog.services) output["services"].push_back(format_service(service));
+    output["cohorts"].push_back({{"id", cohort.id}, {"count", cohort.count}});
   for (const auto& shape : catalog.shapes) output["shapes"].push_back(format_shape(shape));
 }
 
@@ -253,16 +205,12 @@ void to_json(json& output, const TickSummary& summary) {
             {"digest", format_hash(summary.state.digest)},
             {"birth_count", summary.tally.birth_count},
             {"removal_count", summary.tally.removal_count},
-            {"caught_agent_count", sum_counts(summary.tally, TallyKind::kCaughtAgents)},
-            {"caught_count", sum_counts(summary.tally, TallyKind::kCaughtAtSite)},
             {"trapped_count", summary.tally.trapped_count},
             {"exit_counts", format_counts(summary.tally.exit_counts)},
             {"door_counts", format_counts(summary.tally.door_counts)},
             {"ghost_count", summary.ghost_count},
             {"ghost_bytes", summary.ghost_bytes},
             {"stored_bytes", summary.stored_bytes}};
-  if (json counts = format_service_counts(summary.tally); !counts.empty())
-    output["service_counts"] = std::move(counts);
 }
 
 void to_json(json& output, const Layout& layout) {

@@ -209,18 +209,6 @@ std::string ClusterClient::get_default_owner() const {
   return name.empty() ? get_user_name() : name;
 }
 
-Role ClusterClient::get_role() const {
-  return credentials_ ? read_client_identity(*credentials_).role : Role::kAdministrator;
-}
-
-void ClusterClient::cancel_run(RunId run) {
-  send_request("POST", "/runs/" + format_run_id(run) + "/cancel");
-}
-
-void ClusterClient::delete_run(RunId run) {
-  send_request("DELETE", "/runs/" + format_run_id(run));
-}
-
 void ClusterClient::submit_run(RunRequest request, ByteSpan world) {
   THRONG_CHECK(request.run != 0);
   if (request.labels.owner.empty()) request.labels.owner = get_default_owner();

@@ -15,7 +15,6 @@ class ClusterClient {
   /// directory that the environment variable THRONG_CREDENTIALS names.
   explicit ClusterClient(const std::string& url, Clock::duration leader_timeout = std::chrono::seconds(5));
 
-  const std::string& get_url() const { return url_; }
   /// The RUN argument for `run`.
   std::string get_run_url(RunId run) const;
 
@@ -29,12 +28,8 @@ class ClusterClient {
   RunStatus get_run_status(RunId run);
   /// The user that the certificate names, or else the login name.
   std::string get_default_owner() const;
-  /// What the cluster allows this client.
-  Role get_role() const;
   /// Uploads `world`, a world file, unless it is empty. `request.run` is not zero.
   void submit_run(RunRequest request, ByteSpan world);
-  void cancel_run(RunId run);
-  void delete_run(RunId run);
 
  private:
   struct LeaderConnection {

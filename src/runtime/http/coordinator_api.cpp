@@ -11,7 +11,6 @@
 #include "runtime/http/world_upload.h"
 #include "storage/entity_codec.h"
 #include "storage/run_directory.h"
-#include "world/variants.h"
 
 namespace throng {
 namespace {
@@ -314,23 +313,6 @@ void add_read_routes(HttpServer& server, const CoordinatorProxy& proxy) {
   server.add_route("GET", "/runs/*/world.bin", Workload::kLargeRead, [proxy](const HttpRequest& request) {
     const SharedFile file = proxy.open_run_file(get_path_run(request), RunFile::kWorld);
     return make_binary_response(file->bytes, file);
-  });
-  const auto read_variants = [proxy](const HttpRequest& request) {
-    const SharedFile file = proxy.open_run_file(get_path_run(request), RunFile::kWorld);
-    return std::string(get_variant_text(WorldFile(file->bytes, file)));
-  };
-  server.add_route("GET", "/runs/*/variants", Workload::kLargeRead,
-                   [read_variants](const HttpRequest& request) {
-                     return make_text_response(read_variants(request), "application/json");
-                   });
-  server.add_route("GET", "/runs/*/variant", Workload::kLargeRead, [=](const HttpRequest& request) {
-    const RunDefinition parent = proxy.read_definition(get_path_run(request));
-    RunDefinition definition = parent;
-    apply_variant(definition, find_variant(parse_variants(read_variants(request)),
-                                           request.find_parameter("id").value_or("")));
-    return make_json_response(
-        {{"definition", nlohmann::json::parse(serialize_known_definition(definition))},
-         {"last_shared_tick", std::min(definition.find_first_changed_tick(parent), parent.last_tick)}});
   });
   server.add_route(
       "GET", "/runs/*/ticks/*/difference.bin", Workload::kLargeRead,

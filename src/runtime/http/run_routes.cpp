@@ -4,9 +4,6 @@
 
 #include "base/number_text.h"
 #include "protocol/coordinator.h"
-#include "query/evacuation_report.h"
-#include "query/sample_reader.h"
-#include "query/series/series_text.h"
 #include "runtime/http/api_json.h"
 #include "runtime/process.h"
 
@@ -14,7 +11,6 @@ namespace throng {
 namespace {
 
 constexpr Tick kMaxSummaryCount = 4096;
-constexpr size_t kMaxSeriesSize = 64 << 20;
 
 template <typename Integer>
 Integer parse_parameter(std::string_view name, std::string_view text) {
@@ -63,62 +59,10 @@ Bytes read_stored_records(RunReader& reader, const HttpRequest& request) {
   return frames;
 }
 
-PeriodRequest get_period_parameters(const HttpRequest& request) {
-  PeriodRequest periods = {get_tick_parameter(request, "interval", kDefaultSeriesIntervalSeconds),
-                           get_tick_parameter(request, "from", 0)};
-  if (request.parameters.contains("to")) periods.last_tick = get_tick_parameter(request, "to", 0);
-  return periods;
-}
-
-HttpResponse read_series(RunReader& reader, const HttpRequest& request) {
-  const std::string format = request.find_parameter("format").value_or("json");
-  if (format != "json" && format != "csv") throw InputError("format '{}' is neither json nor csv", format);
-  std::string text;
-  write_series(reader, find_series_table(request.wildcards.at(1)), get_period_parameters(request),
-               format == "csv" ? SeriesFormat::kCsv : SeriesFormat::kJson, [&](std::string_view part) {
-                 if (text.append(part).size() <= kMaxSeriesSize) return;
-                 throw InputError("the series exceeds {} bytes; select less with interval, from or to",
-                                  kMaxSeriesSize);
-               });
-  return make_text_response(std::move(text), format == "csv" ? "text/csv" : "application/json");
-}
-
-HttpResponse read_bottlenecks(RunReader& reader, const HttpRequest& request) {
-  PeriodRequest periods = get_period_parameters(request);
-  // One period covers any run, and is a multiple of every sampling interval.
-  periods.interval_seconds = 1'000'000'000;
-  const RoadCatalog roads(reader.get_catalog());
-  const uint32_t max_count = get_tick_parameter(request, "count", kListedBottleneckCount);
-  nlohmann::ordered_json list = nlohmann::ordered_json::array();
-  visit_traffic_summaries(
-      reader, list_periods(reader, periods, true), [&](const Period&, const TrafficSummary& traffic) {
-        for (const RoadTotals& totals : rank_bottlenecks(traffic, max_count))
-          list.push_back(convert_bottleneck(roads.compute_result(traffic, totals), totals));
-      });
-  return make_text_response(list.dump(), "application/json");
-}
-
-HttpResponse read_clearance(RunReader& reader, const HttpRequest& /*request*/) {
-  const EvacuationReport report = build_evacuation_report(reader);
-  nlohmann::ordered_json document = {{"ticks", report.last_tick}, {"finished", report.is_finished}};
-  document.update(convert_persons_to_json(report.persons, reader.get_catalog_header()));
-  return make_text_response(document.dump(), "application/json");
-}
-
-/// A reduction of a whole run shares the queue and the low priority of recomputations.
-Workload classify_reduction(const HttpRequest& /*request*/) {
-  lower_thread_priority();
-  return Workload::kRecomputation;
-}
-
 }  // namespace
 
 uint32_t parse_unsigned_parameter(std::string_view name, std::string_view text) {
   return parse_parameter<uint32_t>(name, text);
-}
-
-int32_t parse_signed_parameter(std::string_view name, std::string_view text) {
-  return parse_parameter<int32_t>(name, text);
 }
 
 Tick get_path_tick(const HttpRequest& request) {
@@ -169,9 +113,6 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run, const Definit
   add_route("/summaries.bin", Workload::kMetadata, [](RunReader& reader, const HttpRequest& request) {
     return make_array_response(encode_history_batch({.ticks = read_summaries(reader, request)}));
   });
-  add_route("/series/*", HttpServer::Classifier(classify_reduction), read_series);
-  add_route("/bottlenecks", HttpServer::Classifier(classify_reduction), read_bottlenecks);
-  add_route("/clearance", HttpServer::Classifier(classify_reduction), read_clearance);
   add_route("/ticks/*/layout", Workload::kMetadata, [](RunReader& reader, const HttpRequest& request) {
     return make_json_response(reader.get_layout(get_path_tick(request)));
   });
@@ -202,9 +143,6 @@ void add_run_routes(HttpServer& server, const RunLookup& find_run, const Definit
               }
               return make_array_response(std::move(body));
             });
-  add_route("/ticks/*/roads.bin", classify_density, [](RunReader& reader, const HttpRequest& request) {
-    return make_array_response(reader.read_roads(get_path_tick(request)));
-  });
   add_route("/ticks/*/density.bin", classify_density, [](RunReader& reader, const HttpRequest& request) {
     const std::vector<DensityCell> cells = reader.read_density(get_path_tick(request));
     if (request.parameters.contains("surfaces")) return make_array_response(cells);

@@ -23,8 +23,7 @@ Tick get_path_tick(const HttpRequest& request);
 /// For a route under /runs/ID/ticks/T: Workload::kRecomputation if that tick is thinned, and else `workload`.
 Workload classify_tick_read(const RunLookup& find_run, Workload workload, const HttpRequest& request);
 
-/// These parse a decimal parameter, and throw InputError.
+/// Parses a decimal parameter. Throws InputError.
 uint32_t parse_unsigned_parameter(std::string_view name, std::string_view text);
-int32_t parse_signed_parameter(std::string_view name, std::string_view text);
 
 }  // namespace throng

@@ -8,8 +8,6 @@
 
 namespace throng {
 
-bool has_cluster_config(const std::filesystem::path& directory);
-
 /// Throws InputError when `directory` holds no cluster.
 LocalClusterConfig read_cluster_config(const std::filesystem::path& directory);
 

@@ -53,16 +53,7 @@ void read_behavior(SectionParser& parser, MappingReader& reader, CohortSpec& coh
     visit_items(list, kMaxScenarioViaCount,
                 [&](auto& item) { read_via(parser, reader, item, cohort.via.emplace_back()); });
   });
-  reader.read_optional("shuttle", [&](auto& value) {
-    cohort.shuttle = parser.resolve_reference(value, {kShuttleSection});
-    if (const size_t count = cohort.via.size() + parser.scenario.shuttles[cohort.shuttle].stops.size();
-        count > UINT8_MAX) {
-      throw LineError(value.line, "its stops and 'via' have {} zones together; the limit is {}", count,
-                      UINT8_MAX);
-    }
-  });
   read_exit_set(parser, reader, cohort.exits);
-  reader.read_optional("fallback", [&](auto& value) { cohort.has_fallback = parse_boolean(value); });
   parser.count_cohort(reader, cohort.count);
 }
 
@@ -82,22 +73,6 @@ void read_road_list(SectionParser& parser, MappingReader& reader, std::string_vi
     visit_items(list, max_size,
                 [&](auto& item) { roads.push_back(parser.resolve_reference(item, {kRoadSection})); });
   });
-}
-
-void read_carrier_seconds(MappingReader& reader, std::string_view key, uint32_t& seconds) {
-  reader.read_optional(key, [&](auto& value) { seconds = parse_integer(value, 1, kMaxCarrierSeconds); });
-}
-
-void read_carrier_keys(SectionParser& parser, MappingReader& reader, uint32_t carrier_count,
-                       CarrierSpec& spec) {
-  reader.read_optional("capacity",
-                       [&](auto& value) { spec.capacity = parse_integer(value, 1, kMaxCarrierCapacity); });
-  read_carrier_seconds(reader, "boarding_time", spec.boarding_seconds);
-  read_carrier_seconds(reader, "dwell", spec.dwell_seconds);
-  parser.carrier_count += carrier_count;
-  if (parser.carrier_count <= kMaxCarrierCount) return;
-  reader.add_error(fmt::format("lifts and buses together exceed the limit of {}", kMaxCarrierCount));
-  parser.errors.throw_if_any();
 }
 
 void read_population(SectionParser& parser, MappingReader& reader, CohortSpec& cohort) {

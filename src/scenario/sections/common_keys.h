@@ -18,7 +18,7 @@ void read_count(MappingReader& reader, uint32_t& count);
 /// `start` and `end`.
 void read_period(MappingReader& reader, Tick& start, Tick& end);
 
-/// The keys that groups and sources share: `profile`, `via`, `shuttle` and `exits`. Counts the cohort.
+/// The keys that groups and sources share: `profile`, `via` and `exits`. Counts the cohort.
 void read_behavior(SectionParser& parser, MappingReader& reader, CohortSpec& cohort);
 
 /// `exits`, sorted and distinct.
@@ -27,13 +27,6 @@ void read_exit_set(SectionParser& parser, MappingReader& reader, std::vector<uin
 /// The optional list `key` of road IDs, in file order.
 void read_road_list(SectionParser& parser, MappingReader& reader, std::string_view key,
                     std::vector<uint32_t>& roads, size_t max_size = kMaxScenarioSectionSize);
-
-/// A duration of a lift or a shuttle, in whole seconds.
-void read_carrier_seconds(MappingReader& reader, std::string_view key, uint32_t& seconds);
-
-/// `capacity`, `boarding_time` and `dwell` of a service of `carrier_count` cabins or buses. Counts those.
-void read_carrier_keys(SectionParser& parser, MappingReader& reader, uint32_t carrier_count,
-                       CarrierSpec& spec);
 
 /// `area` and `count`.
 void read_population(SectionParser& parser, MappingReader& reader, CohortSpec& cohort);

@@ -1,5 +1,4 @@
 #include "scenario/sections/common_keys.h"
-#include "scenario/sections/lifts.h"
 #include "scenario/sections/sections.h"
 #include "scenario/value_parsers.h"
 
@@ -7,7 +6,7 @@ namespace throng {
 namespace {
 
 void read_connector(SectionParser& parser, MappingReader& reader, ConnectorSpec& connector) {
-  constexpr std::string_view kKinds[] = {"stairs", "ramp", "escalator", "lift"};
+  constexpr std::string_view kKinds[] = {"stairs", "ramp", "escalator"};
   const auto read_end = [&](const YamlNode& node, ConnectorSpec::End& end) {
     reader.read_nested(node, [&](MappingReader& end_reader) {
       parser.read_level_reference(end_reader, end.level);
@@ -17,16 +16,8 @@ void read_connector(SectionParser& parser, MappingReader& reader, ConnectorSpec&
   const bool has_kind = reader.read_optional("kind", [&](auto& value) {
     connector.kind = static_cast<ConnectorSpec::Kind>(parse_choice(value, kKinds));
   });
-  const size_t error_count = parser.errors.get_error_count();
   reader.read_required("from", [&](auto& value) { read_end(value, connector.from); });
   reader.read_required("to", [&](auto& value) { read_end(value, connector.to); });
-  if (connector.kind == ConnectorSpec::Kind::kLift)
-    return read_lift(parser, reader, connector, parser.errors.get_error_count() == error_count);
-  for (const std::string_view key : {"capacity", "boarding_time", "dwell", "travel_time"}) {
-    reader.read_optional(key, [&](auto& value) {
-      if (has_kind == reader.has_value("kind")) throw LineError(value.line, "only 'kind: lift' has this key");
-    });
-  }
   reader.read_optional("speed", [&](auto& value) {
     if (connector.kind != ConnectorSpec::Kind::kEscalator && has_kind == reader.has_value("kind")) {
       throw LineError(value.line, "only 'kind: escalator' has a belt speed");
@@ -44,8 +35,6 @@ void read_connector(SectionParser& parser, MappingReader& reader, ConnectorSpec&
 
 void read_connectors(SectionParser& parser, MappingReader& root) {
   parser.read_section(root, kConnectorSection, parser.scenario.connectors, read_connector);
-  std::erase_if(parser.scenario.connectors,
-                [](const ConnectorSpec& connector) { return connector.kind == ConnectorSpec::Kind::kLift; });
 }
 
 }  // namespace throng

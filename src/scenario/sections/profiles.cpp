@@ -15,7 +15,6 @@ struct OmittedProfileKeys {
   bool is_speed_omitted = false;
   bool is_radius_omitted = false;
   bool is_share_omitted = false;
-  bool is_step_free_omitted = false;
 };
 
 OmittedProfileKeys read_profile(MappingReader& reader, ProfileSpec& profile) {
@@ -28,8 +27,6 @@ OmittedProfileKeys read_profile(MappingReader& reader, ProfileSpec& profile) {
       "radius", [&](auto& value) { profile.radius = read_distribution(reader, value, kBodyRadiusRange); });
   omitted.is_share_omitted = !reader.read_optional(
       "uninformed_share", [&](auto& value) { profile.uninformed_share = parse_number(value, kShareRange); });
-  omitted.is_step_free_omitted =
-      !reader.read_optional("step_free", [&](auto& value) { profile.is_step_free = parse_boolean(value); });
   return omitted;
 }
 
@@ -56,7 +53,6 @@ void read_profiles(SectionParser& parser, MappingReader& root) {
     if (omitted.is_speed_omitted) profiles[index].speed = defaults.speed;
     if (omitted.is_radius_omitted) profiles[index].radius = defaults.radius;
     if (omitted.is_share_omitted) profiles[index].uninformed_share = defaults.uninformed_share;
-    if (omitted.is_step_free_omitted) profiles[index].is_step_free = defaults.is_step_free;
   }
 }
 

@@ -5,6 +5,7 @@
 #include "scenario/text.h"
 
 namespace throng {
+namespace {
 
 const std::string& parse_id(const YamlNode& node) {
   const std::string& id = parse_text(node);
@@ -17,14 +18,16 @@ const std::string& parse_id(const YamlNode& node) {
   return id;
 }
 
+}  // namespace
+
 void SectionParser::define_object(MappingReader& reader, const ObjectSection& section, uint32_t index,
                                   ObjectName& name) {
   if (!reader.read_required("id", [&](auto& value) { name.id = parse_id(value); })) return;
   reader.set_prefix(fmt::format("'{}': ", name.id));
   const auto [first, is_new] = definitions_.emplace(name.id, Definition{section, index, name.line});
   if (is_new) return;
-  reader.add_error(fmt::format("duplicate ID; the {} on {} has it too", first->second.section.noun,
-                               errors.included_files.describe_line(first->second.line)));
+  reader.add_error(fmt::format("duplicate ID; the {} on line {} has it too", first->second.section.noun,
+                               first->second.line));
 }
 
 uint32_t SectionParser::resolve_reference(const YamlNode& node,
@@ -41,16 +44,9 @@ uint32_t SectionParser::resolve_reference(const YamlNode& node,
     if (is_accepted(definition)) candidates.push_back(id);
   }
   throw LineError(node.line, "no {} has the ID {}{}", fmt::join(nouns, " or "), node.describe_value(),
-                  entry == definitions_.end()
-                      ? suggest_spelling(node.text, candidates)
-                      : fmt::format("; it names the {} on {}", entry->second.section.noun,
-                                    errors.included_files.describe_line(entry->second.line)));
-}
-
-uint32_t SectionParser::resolve_train(const YamlNode& node) const {
-  const uint32_t train = scenario.exits[resolve_reference(node, {kExitSection})].train;
-  if (train == kNoIndex) throw LineError(node.line, "the exit '{}' has no 'timetable'", node.text);
-  return train;
+                  entry == definitions_.end() ? suggest_spelling(node.text, candidates)
+                                              : fmt::format("; it names the {} on line {}",
+                                                            entry->second.section.noun, entry->second.line));
 }
 
 void SectionParser::read_level_reference(MappingReader& reader, uint32_t& level) const {
@@ -63,16 +59,11 @@ void SectionParser::read_level_reference(MappingReader& reader, uint32_t& level)
 
 void SectionParser::count_cohort(MappingReader& reader, uint32_t count) {
   if (++cohort_count_ == kMaxScenarioCohortCount + 1) {
-    reader.add_error(fmt::format(
-        "groups, sources and vehicle flows together exceed the limit of {}{}", kMaxScenarioCohortCount,
-        scenario.households.empty() ? "" : "; each mode of households is one in each evacuation zone"));
+    reader.add_error(fmt::format("groups, sources and vehicle flows together exceed the limit of {}",
+                                 kMaxScenarioCohortCount));
     // Repairing the areas of the rest would only delay the refusal.
     errors.throw_if_any();
   }
-  count_agents(reader, count);
-}
-
-void SectionParser::count_agents(MappingReader& reader, uint32_t count) {
   if (agent_count_ <= kMaxScenarioAgentCount && agent_count_ + count > kMaxScenarioAgentCount) {
     reader.add_error(fmt::format("the agents together exceed the limit of {}", kMaxScenarioAgentCount));
   }

@@ -20,9 +20,6 @@ void visit_items(const YamlNode& node, size_t max_size, const Visitor& visit) {
   for (const YamlNode* item : parse_list(node, max_size)) visit(*item);
 }
 
-/// The text of an ID. Throws LineError.
-const std::string& parse_id(const YamlNode& node);
-
 /// The state that the readers of all sections of one file share.
 class SectionParser {
  public:
@@ -57,17 +54,11 @@ class SectionParser {
   /// The index of the object of one of `sections` that `node` names. Throws LineError.
   uint32_t resolve_reference(const YamlNode& node, const std::vector<ObjectSection>& sections) const;
 
-  /// The element of Scenario::trains of the exit that `node` names. Throws LineError.
-  uint32_t resolve_train(const YamlNode& node) const;
-
   /// Reads `level`, which may be omitted when the scenario has only one.
   void read_level_reference(MappingReader& reader, uint32_t& level) const;
 
   /// Adds one cohort of `count` agents to the totals; each limit is reported once.
   void count_cohort(MappingReader& reader, uint32_t count);
-
-  /// As count_cohort, without a cohort.
-  void count_agents(MappingReader& reader, uint32_t count);
 
   uint64_t get_agent_count() const { return agent_count_; }
 
@@ -76,10 +67,6 @@ class SectionParser {
   Scenario scenario;
   /// The index of the profile `adult`; valid after the section `profiles`.
   uint32_t default_profile = 0;
-  /// Of the scenario's events and those of its variants.
-  size_t contraflow_count = 0;
-  /// Cabins and buses.
-  uint64_t carrier_count = 0;
 
  private:
   struct Definition {

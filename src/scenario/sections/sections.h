@@ -14,8 +14,6 @@ void read_crossings(SectionParser& parser, MappingReader& root);
 void read_doors(SectionParser& parser, MappingReader& root);
 void read_exits(SectionParser& parser, MappingReader& root);
 void read_zones(SectionParser& parser, MappingReader& root);
-void read_shuttles(SectionParser& parser, MappingReader& root);
-void read_measurements(SectionParser& parser, MappingReader& root);
 void read_profiles(SectionParser& parser, MappingReader& root);
 void read_groups(SectionParser& parser, MappingReader& root);
 void read_sources(SectionParser& parser, MappingReader& root);
@@ -23,32 +21,13 @@ void read_roads(SectionParser& parser, MappingReader& root);
 void read_junctions(SectionParser& parser, MappingReader& root);
 void read_turn_restrictions(SectionParser& parser, MappingReader& root);
 void read_vehicles(SectionParser& parser, MappingReader& root);
-void read_evacuation_zones(SectionParser& parser, MappingReader& root);
-void read_households(SectionParser& parser, MappingReader& root);
-void read_hazards(SectionParser& parser, MappingReader& root);
 void read_events(SectionParser& parser, MappingReader& root);
-void read_variants(SectionParser& parser, MappingReader& root);
-
-/// Reads no key, and completes the shuttles once the other vehicle flows are known.
-void add_shuttle_legs(SectionParser& parser, MappingReader& root);
-
-/// Appends the events of `list` to `events`. `prefix` starts each message.
-void read_event_list(SectionParser& parser, const YamlNode& list, std::string_view prefix,
-                     std::vector<EventSpec>& events);
 
 /// In an order in which each section references only earlier ones.
 inline constexpr std::array kSectionReaders = {
-    read_levels,     read_connectors,
-    read_crossings,  read_doors,
-    read_exits,      read_zones,
-    read_shuttles,   read_measurements,
-    read_profiles,   read_groups,
-    read_sources,    read_roads,
-    read_junctions,  read_turn_restrictions,
-    read_vehicles,   read_evacuation_zones,
-    read_households, add_shuttle_legs,
-    read_hazards,    read_events,
-    read_variants,
+    read_levels,    read_connectors,        read_crossings, read_doors,   read_exits,
+    read_zones,     read_profiles,          read_groups,    read_sources, read_roads,
+    read_junctions, read_turn_restrictions, read_vehicles,  read_events,
 };
 
 }  // namespace throng

@@ -4,7 +4,6 @@
 #include "protocol/node/store/manifest_files.h"
 #include "storage/density.h"
 #include "storage/entity_codec.h"
-#include "storage/road_samples.h"
 #include "storage/run_directory.h"
 #include "storage/segment_store.h"
 #include "support/frame_decoding.h"
@@ -155,13 +154,16 @@ void PromiseChecker::check_read(const RecordQuery& query, const std::vector<Byte
                              "P4: a read of tick {} returned {} entities that are not its {}", query.tick,
                              entities.size(), expected.size());
   }
+  const auto decode_cells = [](const std::vector<Bytes>& payloads) {
+    std::vector<DensityCell> cells;
+    for (const Bytes& payload : payloads) decode_density(payload, cells);
+    merge_density_cells(cells);
+    return cells;
+  };
   const DensityGrid grid = choose_density_grid(parse_catalog(reference.get_world()->get_catalog_bytes()));
-  std::vector<RoadSample> expected_roads = reference.get_model().sample_roads(query.tick, expected);
-  merge_road_samples(expected_roads);
-  require_condition(
-      merge_record_cells(results) == count_density(grid, reference.get_world()->get_mesh(), expected) &&
-          merge_record_roads(results) == expected_roads,
-      "P4: the density of tick {} differs from the reference", query.tick);
+  require_condition(decode_cells(results) ==
+                        decode_cells({encode_density(grid, reference.get_world()->get_mesh(), expected)}),
+                    "P4: the density of tick {} differs from the reference", query.tick);
 }
 
 void PromiseChecker::check_inputs(RunId run, const std::vector<std::pair<std::string, SimulatedDisk*>>& disks,

@@ -48,9 +48,6 @@ exits:
 groups: [{id: crowd, level: square, area: "POLYGON ((2 1, 18 1, 18 7, 2 7, 2 1))", count: 28}]
 roads: [{id: street, level: square, line: "LINESTRING (-50 13, 70 13)", lanes: 1, speed_limit: 13.9}]
 vehicles: [{id: cars, count: 6, from: [-50, 13], to: [70, 13], start: 0, end: 12}]
-measurements:
-  - {id: middle, area: "POLYGON ((4 4, 16 4, 16 16, 4 16, 4 4))"}
-  - {id: diagonal, line: [[0, 4], [20, 20]]}
 )yaml",
 };
 
@@ -63,43 +60,6 @@ exits:
 groups: [{id: crowd, level: hall, area: "POLYGON ((6 1, 46 1, 46 35, 6 35, 6 1))", count: 4000}]
 )yaml";
 
-/// Two trains fill and leave people behind, and passengers alight into the waiting crowd.
-constexpr const char* kTransitScenario = R"yaml(
-duration: 26
-levels: [{id: platform, elevation: 0, walkable: "POLYGON ((0 0, 24 0, 24 8, 0 8, 0 0))"}]
-exits:
-  - {id: first, capacity: 12, timetable: {start: 3, headway: 9, dwell: 7},
-     area: "MULTIPOLYGON (((6 7.5, 8 7.5, 8 8, 6 8, 6 7.5)), ((17 7.5, 19 7.5, 19 8, 17 8, 17 7.5)))"}
-  - {id: second, area: "POLYGON ((0 0, 1 0, 1 8, 0 8, 0 0))"}
-groups: [{id: passengers, area: "POLYGON ((3 3, 22 3, 22 7, 3 7, 3 3))", count: 36, exits: [first], fallback: false}]
-sources: [{id: arrivals, alight_from: first, count: 15, per_arrival: 6}]
-)yaml";
-
-// People board, ride or alight in almost every second.
-constexpr const char* kCarrierScenario = R"yaml(
-duration: 32
-levels:
-  - {id: square, elevation: 0, walkable: "POLYGON ((0 2, 50 2, 50 14, 0 14, 0 2))"}
-  - {id: deck, elevation: 8, walkable: "POLYGON ((0 8, 10 8, 10 14, 0 14, 0 8))"}
-connectors:
-  - {id: lift, kind: lift, capacity: 3, dwell: 2, travel_time: 2,
-     from: {level: deck, edge: [[4, 14], [7, 14]]}, to: {level: square, edge: [[4, 14], [7, 14]]}}
-exits:
-  - {id: first, level: square, area: "POLYGON ((38 9, 46 9, 46 10, 38 10, 38 9))"}
-  - {id: second, level: square, area: "POLYGON ((0 2, 1 2, 1 6, 0 6, 0 2))"}
-zones:
-  - {id: stop, level: square, area: "POLYGON ((3 2, 12 2, 12 10, 3 10, 3 2))"}
-  - {id: forecourt, level: square, area: "POLYGON ((38 2, 46 2, 46 8, 38 8, 38 2))"}
-shuttles: [{id: line, count: 3, capacity: 4, dwell: 6, from: [2, 0], stops: [stop], to: forecourt}]
-profiles: [{id: wheelchair, speed: 1.8, step_free: true}]
-groups:
-  - {id: riders, level: square, area: "POLYGON ((3 3, 14 3, 14 9, 3 9, 3 3))", count: 14, shuttle: line, exits: [first]}
-  - {id: above, level: deck, area: "POLYGON ((2 10, 9 10, 9 14, 2 14, 2 10))", count: 9, profile: wheelchair, shuttle: line}
-roads: [{id: street, level: square, line: "LINESTRING (-30 0, 70 0)"}]
-vehicles: [{id: cars, count: 4, from: [70, 0], to: [-30, 0], end: 20}]
-events: [{time: 14.3, close: lift}, {time: 17, open: lift}]
-)yaml";
-
 RunDefinition define_run(const World& world) {
   RunDefinition definition = make_run_definition(world);
   definition.model_version = kModelVersion;
@@ -110,8 +70,9 @@ RunDefinition define_run(const World& world) {
 
 ReferenceRun::ReferenceRun(std::shared_ptr<const World> world, RunDefinition definition, bool keeps_entities)
     : world_(std::move(world)), definition_(std::move(definition)) {
+  const Model model(world_, definition_);
   ThreadPool pool(1);
-  for (ReferenceSimulation simulation(*model_, pool);; simulation.advance_tick()) {
+  for (ReferenceSimulation simulation(model, pool);; simulation.advance_tick()) {
     summaries_.push_back(simulation.get_summary());
     if (keeps_entities) entities_.push_back(simulation.collect_entities());
     if (simulation.is_finished()) break;
@@ -147,20 +108,8 @@ const ReferenceRun& get_test_run(size_t scenario, uint32_t variant) {
   return *run;
 }
 
-const ReferenceRun& get_transit_run() {
-  static const auto world = compile_test_world(kTransitScenario);
-  static const ReferenceRun run(world, define_run(*world));
-  return run;
-}
-
 const ReferenceRun& get_crowd_run() {
   static const auto world = compile_test_world(kCrowdScenario);
-  static const ReferenceRun run(world, define_run(*world));
-  return run;
-}
-
-const ReferenceRun& get_carrier_run() {
-  static const auto world = compile_test_world(kCarrierScenario);
   static const ReferenceRun run(world, define_run(*world));
   return run;
 }

@@ -2,7 +2,6 @@
 
 #include <memory>
 
-#include "model/model.h"
 #include "protocol/coordinator.h"
 #include "spatial/octree.h"
 
@@ -16,7 +15,6 @@ class ReferenceRun {
 
   const std::shared_ptr<const World>& get_world() const { return world_; }
   const RunDefinition& get_definition() const { return definition_; }
-  const Model& get_model() const { return *model_; }
   Tick get_tick_count() const { return summaries_.size(); }
   const TickSummary& get_summary(Tick tick) const { return summaries_.at(tick); }
   bool has_entities() const { return !entities_.empty(); }
@@ -33,7 +31,6 @@ class ReferenceRun {
  private:
   std::shared_ptr<const World> world_;
   RunDefinition definition_;
-  std::shared_ptr<const Model> model_ = std::make_shared<const Model>(world_, definition_);
   std::vector<TickSummary> summaries_;
   std::vector<std::vector<Entity>> entities_;
 };
@@ -44,14 +41,8 @@ inline constexpr size_t kTestScenarioCount = 3;
 /// The reference of a small scenario, of which `variant` sets the seed. It is computed once per process.
 const ReferenceRun& get_test_run(size_t scenario, uint32_t variant = 0);
 
-/// The reference of a small scenario with trains. It is computed once per process.
-const ReferenceRun& get_transit_run();
-
 /// Thousands of pedestrians at a high density, who queue at doors. It is computed once per process.
 const ReferenceRun& get_crowd_run();
-
-/// Passengers of a lift and of a shuttle. It is computed once per process.
-const ReferenceRun& get_carrier_run();
 
 /// The same run, with its first exit closed from `tick` on.
 std::unique_ptr<ReferenceRun> make_closure_run(const ReferenceRun& parent, Tick tick);

@@ -61,19 +61,14 @@ RunOptions draw_options(Random& random, const ClusterShape& shape, bool is_crowd
   return options;
 }
 
-const ReferenceRun& select_reference(uint64_t seed, const SimulationOptions& options) {
-  if (options.is_crowd) return get_crowd_run();
-  if (options.is_transit) return get_transit_run();
-  if (options.has_carriers) return get_carrier_run();
-  return get_test_run(seed % kTestScenarioCount, seed / kTestScenarioCount % kVariantCount);
-}
-
 class SeededSimulation {
  public:
   SeededSimulation(uint64_t seed, const SimulationOptions& options, SimulationResult& result)
       : result_(result),
         random_(~seed),
-        reference_(select_reference(seed, options)),
+        reference_(options.is_crowd
+                       ? get_crowd_run()
+                       : get_test_run(seed % kTestScenarioCount, seed / kTestScenarioCount % kVariantCount)),
         shape_(draw_shape(random_, seed, options)),
         options_(draw_options(random_, shape_, options.is_crowd)),
         cluster_(seed, shape_, options.is_verbose),

@@ -18,10 +18,6 @@ struct SimulationResult {
 struct SimulationOptions {
   /// Thousands of agents in regions of the default size, instead of dozens in small ones.
   bool is_crowd = false;
-  /// Runs get_transit_run instead of a scenario that the seed selects.
-  bool is_transit = false;
-  /// Likewise get_carrier_run.
-  bool has_carriers = false;
   /// As in ClusterShape.
   size_t thread_count = 1;
   bool is_verbose = false;

@@ -14,8 +14,6 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--max-failures", max_failure_count, "Stop after this many failing seeds");
   app.add_flag("--crowd", options.is_crowd, "Run thousands of agents instead of dozens");
-  app.add_flag("--transit", options.is_transit, "Run the scenario with trains");
-  app.add_flag("--carriers", options.has_carriers, "Run the scenario with a lift and a shuttle");
   app.add_option("--threads", options.thread_count,
                  "Compute threads; with several, a seed does not replay exactly");
   app.add_flag("--verbose", options.is_verbose, "Log the faults and the protocol's reactions");

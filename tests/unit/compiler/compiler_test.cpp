@@ -133,23 +133,6 @@ TEST(Catalog, RoundTripsAndRejectsTruncation) {
     EXPECT_THROW(parse_catalog(bytes.first(size)), CorruptDataError);
 }
 
-TEST(RunDefinition, MovedStartCountsAtBothTicks) {
-  const RunDefinition baseline = {.model_version = 1, .events = {{500, 0, 1}}, .start_ticks = {0, 900}};
-  EXPECT_EQ(baseline.find_start_tick(1, 899), kNoTick);
-  EXPECT_EQ(baseline.find_start_tick(1, 900), 900U);
-  EXPECT_TRUE(baseline.is_event_due(900));
-  EXPECT_FALSE(baseline.is_event_due(901));
-  EXPECT_FALSE(RunDefinition().is_event_due(0));
-  EXPECT_EQ(parse_run_definition(serialize_run_definition(baseline)), baseline);
-  EXPECT_EQ(baseline.find_first_changed_tick(baseline), kNoTick);
-  for (const auto& [start_tick, last_shared_tick] : {std::pair<Tick, Tick>(300, 300), {2000, 900}}) {
-    RunDefinition variant = baseline;
-    variant.start_ticks[1] = start_tick;
-    EXPECT_TRUE(variant.has_same_states(baseline, last_shared_tick));
-    EXPECT_FALSE(variant.has_same_states(baseline, last_shared_tick + 1));
-  }
-}
-
 TEST(RunDefinition, AddedClosureOverridesLaterOpenEvents) {
   const auto world = compile_test_world(load_example());
   RunDefinition definition = make_run_definition(*world);

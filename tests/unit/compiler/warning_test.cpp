@@ -242,10 +242,8 @@ TEST(Warnings, TimesAndEventsWithoutEffect) {
 }
 
 TEST(Warnings, ExamplesAndTheGeneratedCityHaveNone) {
-  for (const auto& entry : std::filesystem::directory_iterator(THRONG_SOURCE_DIRECTORY "/examples")) {
-    if (entry.path().extension() != ".yaml") continue;
+  for (const auto& entry : std::filesystem::directory_iterator(THRONG_SOURCE_DIRECTORY "/examples"))
     EXPECT_THAT(compile_warnings(load_scenario(entry.path())), IsEmpty());
-  }
   EXPECT_THAT(compile_warnings(generate_city({.agent_count = 20000, .surge_count = 8000})), IsEmpty());
 }
 

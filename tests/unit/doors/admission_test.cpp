@@ -272,33 +272,38 @@ TEST(Admission, LongExitOverARecessOrBetweenPillarsStaysAnArea) {
   }
 }
 
+/// The world of `sketch`, in which `gate` is the schedule of every bucket.
+std::shared_ptr<const World> compile_gated_world(const ScenarioSketch& sketch, const GateSchedule& gate) {
+  ThreadPool pool(1);
+  Bytes bytes = compile_world(parse_scenario(sketch.format_scenario(900)), pool);
+  for (const TokenBucket& bucket : TokenCounters(WorldFile(bytes, nullptr)).buckets)
+    const_cast<TokenBucket&>(bucket).gate = gate;
+  return make_world(std::move(bytes));
+}
+
 TEST(Admission, ShutGateStopsPeopleButTrapsAndReroutesNobody) {
-  constexpr Tick kFirstTick = 150;
-  constexpr Tick kPeriodTicks = 200;
-  constexpr Tick kOpenTicks = 60;
+  constexpr GateSchedule kGate = {.first_tick = 150, .period_ticks = 200, .open_ticks = 60};
   constexpr uint32_t kCount = 30;
   for (const uint32_t seed : list_test_seeds(6)) {
     RandomSketch sketch(seed);
     const bool has_capacity = seed % 2 == 0;
     add_hall_with_passage(sketch, 2, 2);
     sketch.add_area("exits", "train", "floor", ScenarioSketch::make_box(0, -2, 2, 0),
-                    fmt::format("flow_limit: 0.8, timetable: {{start: 15, headway: 20, dwell: 6}}, {}",
-                                has_capacity ? "capacity: 100" : ""));
+                    has_capacity ? "flow_limit: 0.8, capacity: 100" : "flow_limit: 0.8");
     // A closure of their own exit would send them here.
     sketch.add_area("exits", "street", "floor", ScenarioSketch::make_box(-12, 10, -10, 12));
     sketch.add_area("groups", "crowd", "floor", ScenarioSketch::make_box(-4, 1, 6, 8),
                     fmt::format("count: {}, exits: [train]", kCount));
-    CrowdSimulation simulation(sketch.format_scenario(900), seed);
+    CrowdSimulation simulation(compile_gated_world(sketch, kGate), seed);
     std::map<Tick, uint64_t> period_counts;
     while (!simulation.is_finished()) {
       const Tick tick = simulation.get_tick();
       simulation.advance_tick();
       const StepTally& tally = simulation.get_output().tally;
       ASSERT_EQ(tally.trapped_count, 0) << "seed " << seed << ", tick " << tick;
-      ASSERT_TRUE((tick >= kFirstTick && (tick - kFirstTick) % kPeriodTicks < kOpenTicks) ||
-                  tally.removal_count == 0)
-          << "seed " << seed << ", tick " << tick;
-      if (tally.removal_count != 0) period_counts[(tick - kFirstTick) / kPeriodTicks] += tally.removal_count;
+      ASSERT_TRUE(is_open(kGate, tick) || tally.removal_count == 0) << "seed " << seed << ", tick " << tick;
+      if (tally.removal_count != 0)
+        period_counts[(tick - kGate.first_tick) / kGate.period_ticks] += tally.removal_count;
     }
     ASSERT_EQ(simulation.get_total().exit_counts.get_entries().size(), 1) << "seed " << seed;
     EXPECT_EQ(simulation.get_total().exit_counts.get_entries()[0], (SparseCounts::Entry{0, kCount}))

@@ -165,6 +165,7 @@ TEST_F(OsmImportTest, APasserByDoesNotCrossAnImportedStadium) {
   const double open_gate_s = measure_walk_time(scenario, "ground", -20, 20);
   EventSpec& closure = scenario.events.emplace_back();
   closure.target_id = scenario.doors.at(0).name.id;
+  closure.is_close = true;
   const double closed_gate_s = measure_walk_time(scenario, "ground", -20, 20);
   EXPECT_NEAR(open_gate_s, closed_gate_s, 5);
   scenario.events.clear();

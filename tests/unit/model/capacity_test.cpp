@@ -118,9 +118,9 @@ TEST(ExitCapacity, PartsOfAnExitShareItOnAnyPartition) {
 TEST(ExitCapacity, PartsWithoutAConnectionAreRefused) {
   const std::string text = make_two_door_train(
       "MULTIPOLYGON (((0 0, 20 0, 20 4, 0 4, 0 0)), ((16 12, 20 12, 20 20, 16 20, 16 12)))");
-  EXPECT_THAT([&] { compile_test_world(text); },
-              testing::ThrowsMessage<InputError>(
-                  testing::HasSubstr("'train': an exit with a capacity or a timetable must")));
+  EXPECT_THAT(
+      [&] { compile_test_world(text); },
+      testing::ThrowsMessage<InputError>(testing::HasSubstr("'train': an exit with a capacity must")));
 }
 
 }  // namespace

@@ -21,7 +21,6 @@ TickShare make_share(Tick tick, uint64_t seed) {
   summary.tally.door_counts.add_count(0);
   summary.tally.door_counts.add_count(UINT32_MAX, UINT32_MAX);
   summary.tally.cohort_removal_counts.add_count(3);
-  summary.tally.add_count(TallyKind::kAreaVehicleSpeedSum, uint64_t{1} << 40, uint64_t{1} << 50);
   for (uint64_t* const value :
        {&summary.candidate_count, &summary.ghost_count, &summary.ghost_bytes, &summary.stored_bytes})
     *value = draw();

@@ -42,22 +42,5 @@ TEST(RunForecast, PredictsAFullDiskOnlyIfTheEmptyingRunFillsIt) {
   EXPECT_EQ(forecast.predict_full_disk(-1000, 0), std::nullopt);
 }
 
-TEST(RemainingTimeEstimator, UsesTheRateOfTheLastThirtySeconds) {
-  RunForecast forecast(100'000, 2000);
-  add_ticks(forecast, 1001, 0);
-  RemainingTimeEstimator estimator;
-  const auto add_sample = [&](int seconds, Tick tick) {
-    estimator.add_sample(std::chrono::steady_clock::time_point(std::chrono::seconds(seconds)), tick);
-  };
-  add_sample(0, 0);
-  EXPECT_FALSE(estimator.estimate_end(forecast));
-  add_sample(20, 900);
-  add_sample(40, 1000);
-  EXPECT_EQ(estimator.estimate_end(forecast).value().tick, 2000);
-  EXPECT_DOUBLE_EQ(estimator.estimate_end(forecast).value().remaining_seconds, 200);
-  add_sample(100, 1000);
-  EXPECT_FALSE(estimator.estimate_end(forecast));
-}
-
 }  // namespace
 }  // namespace throng

@@ -7,11 +7,8 @@
 #include <filesystem>
 
 #include "support/clog_scenarios.h"
-#include "support/grouped_step.h"
 #include "support/halo_round.h"
-#include "support/random_hazards.h"
 #include "support/seed_range.h"
-#include "support/train_scenarios.h"
 
 namespace throng {
 namespace {
@@ -70,37 +67,6 @@ TEST(Reach, HoldsAtLimitedExitsAndCounters) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     expect_rounds_equal_reference(CrowdSimulation(make_limited_exits_scenario(seed), seed), 10, 500);
   }
-}
-
-TEST(Reach, HoldsAtTrains) {
-  for (const uint32_t seed : list_test_seeds(2)) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    expect_rounds_equal_reference(CrowdSimulation(make_random_platform(seed), seed), 10, 500);
-  }
-}
-
-TEST(Reach, HoldsAtHazards) {
-  for (const uint32_t seed : list_test_seeds(2)) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    const std::string keys = fmt::format("blocks: true, catches: {}, cell_size: 1", seed % 2 == 0);
-    expect_rounds_equal_reference(
-        CrowdSimulation(add_random_hazard(make_limited_exits_scenario(seed), seed, 20, keys), seed), 10, 400);
-  }
-}
-
-TEST(Reach, HoldsForTheTalliesOfMeasurements) {
-  CrowdSimulation simulation(make_limited_exits_scenario(1) + R"yaml(
-measurements:
-  - {id: hall, area: "POLYGON ((-30 -30, 30 -30, 30 30, -30 30, -30 -30))"}
-  - {id: ring, line: [[4, 4], [18, 2], [18, 18], [2, 12], [4, 4]]}
-)yaml");
-  std::mt19937 random(simulation.get_model().get_definition().seed);
-  for (const Tick tick : {31, 35, 61}) {
-    simulation.advance_to_tick(tick);
-    check_grouped_step(simulation, 2000, random);
-  }
-  for (const TallyKind kind : {TallyKind::kAreaPedestrians, TallyKind::kLinePedestrians})
-    EXPECT_FALSE(simulation.get_total().get_counts(kind).empty());
 }
 
 TEST(Reach, HoldsInNarrowPassages) {

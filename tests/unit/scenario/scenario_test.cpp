@@ -66,7 +66,7 @@ TEST(ScenarioTest, ParsesEverySection) {
   EXPECT_EQ(scenario.roads.at(0).lines.at(0).size(), 3);
   EXPECT_EQ(scenario.vehicles.at(0).from, (Point2{-200000, -10000}));
   EXPECT_EQ(scenario.events.at(1).tick, 2000);
-  EXPECT_FALSE(scenario.events[1].is_close());
+  EXPECT_FALSE(scenario.events[1].is_close);
   EXPECT_EQ(describe_object(scenario, scenario.exits[0].name), scenario.path.string() + ":17: 'east'");
 }
 
@@ -383,8 +383,8 @@ TEST(ScenarioTest, NamesTheCauseOfEachError) {
            {"crowd", "cr\xF6wd", ":6: invalid trailing UTF-8 octet; save the file as UTF-8"},
            {end, end + "---\nseed: 1", ":8: a second YAML document"},
            {end, end + "events: [{time: 1, close: crowd}]",
-            "no exit or door or connector or road or shuttle has the ID"},
-           {end, end + "events: [{time: 1}]", "exactly one of 'close', 'open', 'start' and 'contraflow'"},
+            "no exit or door or connector or road has the ID"},
+           {end, end + "events: [{time: 1}]", "exactly one of 'close' and 'open'"},
            {end, end + "doors: [{id: d, line: [[1, 1], [1, 1]]}]",
             "'d': line: the line at (1, 1) has no length"},
            {end, end + "profiles: [{id: p, speed: 50}]", "speed: 50 is outside the range"},

@@ -20,26 +20,16 @@ constexpr const char* kScenario = R"json({
   "connectors": [{"id": "belt", "kind": "escalator", "from": {"edge": [[1, 1], [1, 2]]}, "to": {"edge": [[5, 1], [5, 2]]}}],
   "crossings": [{"id": "zebra", "at": [20, -9]}],
   "doors": [{"id": "door", "line": [[9, 0], [9, 20]]}],
-  "exits": [{"id": "exit", "area": "POLYGON ((19 0, 20 0, 20 2))"},
-            {"id": "train", "area": "POLYGON ((15 0, 17 0, 17 1))", "timetable": {"headway": 86400, "dwell": 1}}],
-  "zones": [{"id": "zone", "area": "POLYGON ((10 0, 12 0, 12 2))"},
-            {"id": "forecourt", "area": "POLYGON ((15 0, 17 0, 17 2))"}],
-  "shuttles": [{"id": "line", "count": 1, "from": [0, -9], "stops": ["zone"], "to": "forecourt"}],
-  "measurements": [{"id": "cordon", "line": [[8, 0], [8, 20]]}],
+  "exits": [{"id": "exit", "area": "POLYGON ((19 0, 20 0, 20 2))"}],
+  "zones": [{"id": "zone", "area": "POLYGON ((10 0, 12 0, 12 2))"}],
   "profiles": [{"id": "slow", "speed": {"normal": [1, 0.1]}}],
   "groups": [{"id": "group", "area": "POLYGON ((0 5, 5 5, 5 9))", "count": 1, "via": [{"zone": "zone"}]}],
-  "sources": [{"id": "source", "area": "POLYGON ((0 5, 5 5, 5 9))", "count": 1},
-              {"id": "arrivals", "alight_from": "train", "count": 1, "per_arrival": 1}],
+  "sources": [{"id": "source", "area": "POLYGON ((0 5, 5 5, 5 9))", "count": 1}],
   "roads": [{"id": "road", "line": [[0, -9], [50, -9]]}],
   "junctions": [{"id": "signal", "at": [9, -9], "control": "signal", "phases": [{"duration": 9}]}],
   "turn_restrictions": [{"id": "restriction", "from": "road", "to": "road"}],
   "vehicles": [{"id": "cars", "count": 1, "from": [0, -9], "to": [50, -9]}],
-  "hazards": [{"id": "flood", "arrival": [{"area": "POLYGON ((0 5, 5 5, 5 9))"}]}],
-  "evacuation_zones": [{"id": "district", "area": "POLYGON ((0 0, 20 0, 20 20, 0 20))"}],
-  "households": [{"id": "residents", "departure": 0, "modes": [{"id": "walk", "share": 1}],
-                  "census": {"file": "census.csv", "count": "population", "x": "x", "y": "y"}}],
-  "events": [{"time": 1, "close": "door"}],
-  "variants": [{"id": "variant"}]
+  "events": [{"time": 1, "close": "door"}]
 })json";
 
 /// Where kScenario has an instance of each of the schema's definitions of a mapping.
@@ -49,27 +39,17 @@ const std::map<std::string, std::string> kInstances = {{"level", "/levels/0"},
                                                        {"crossing", "/crossings/0"},
                                                        {"door", "/doors/0"},
                                                        {"area", "/zones/0"},
-                                                       {"shuttle", "/shuttles/0"},
-                                                       {"measurement", "/measurements/0"},
                                                        {"profile", "/profiles/0"},
                                                        {"group", "/groups/0"},
                                                        {"via", "/groups/0/via/0"},
                                                        {"distribution", "/profiles/0/speed"},
-                                                       {"source", "/sources/1"},
-                                                       {"timetable", "/exits/1/timetable"},
+                                                       {"source", "/sources/0"},
                                                        {"road", "/roads/0"},
                                                        {"junction", "/junctions/0"},
                                                        {"signalPhase", "/junctions/0/phases/0"},
                                                        {"turnRestriction", "/turn_restrictions/0"},
                                                        {"vehicleFlow", "/vehicles/0"},
-                                                       {"hazard", "/hazards/0"},
-                                                       {"arrivalArea", "/hazards/0/arrival/0"},
-                                                       {"evacuationZone", "/evacuation_zones/0"},
-                                                       {"households", "/households/0"},
-                                                       {"census", "/households/0/census"},
-                                                       {"mode", "/households/0/modes/0"},
                                                        {"event", "/events/0"},
-                                                       {"variant", "/variants/0"},
                                                        {"exit", "/exits/0"}};
 
 /// The parser's errors for kScenario with `value` at `pointer`.
@@ -77,7 +57,7 @@ std::string get_errors(const Pointer& pointer, const Json& value) {
   Json scenario = Json::parse(kScenario);
   scenario[pointer] = value;
   try {
-    parse_scenario(scenario.dump(), THRONG_SOURCE_DIRECTORY "/tests/data/scenario.yaml");
+    parse_scenario(scenario.dump());
   } catch (const InputError& error) {
     return error.what();
   }
@@ -105,7 +85,7 @@ void expect_same_mapping(const Json& definition, const Pointer& pointer) {
   }
   EXPECT_THAT(get_errors(pointer / "_______________", 1),
               testing::EndsWith(fmt::format("valid keys: {}", fmt::join(keys, ", "))));
-  for (const std::string key : definition.value("else", definition).value("required", Json::array())) {
+  for (const std::string key : definition.value("required", Json::array())) {
     EXPECT_THAT(get_errors(pointer / key, nullptr), HasSubstr("'" + key + "' is "));
   }
 }

@@ -11,11 +11,11 @@ TEST(Density, PartsOfACellAddUpAcrossRecords) {
   std::vector<DensityCell> cells;
   decode_density(
       encode_density(grid, {},
-                     std::vector<Entity>{{.position = {-1, 0, 1999}}, {.position = {0, 0, 0}}, vehicle}, {}),
+                     std::vector<Entity>{{.position = {-1, 0, 1999}}, {.position = {0, 0, 0}}, vehicle}),
       cells);
   decode_density(
       encode_density(grid, {},
-                     std::vector<Entity>{{.position = {-1000, 999, 0}}, {.position = {5, -1001, 2001}}}, {}),
+                     std::vector<Entity>{{.position = {-1000, 999, 0}}, {.position = {5, -1001, 2001}}}),
       cells);
   merge_density_cells(cells);
   EXPECT_EQ(cells, (std::vector<DensityCell>{{0, 0, -1, 1},
@@ -24,22 +24,6 @@ TEST(Density, PartsOfACellAddUpAcrossRecords) {
                                              {kConnectorLayerFlag | 1, -2, 0, 1}}));
   EXPECT_EQ(merge_connector_cells(cells),
             (std::vector<DensityCell>{{0, 0, -1, 2}, {0, 0, 0, 1}, {1, -2, 0, 1}}));
-}
-
-TEST(Density, RoadSamplesAddUpAcrossRecordsAndLeaveTheCellsUnchanged) {
-  const DensityGrid grid{1000, 10, {0, 4000}};
-  const std::vector<Entity> pedestrians = {{}, {.position = {0, 0, 1500}}};
-  std::vector<RoadSample> many_roads;
-  for (uint32_t road = 2000; road > 0; --road) many_roads.push_back({3 * road, 1, 1390, 0, 0, road});
-  const std::vector<Bytes> payloads = {encode_density(grid, {}, pedestrians, many_roads),
-                                       encode_density(grid, {}, {}, {{3, 2, 10, 2, 199, 0}, {0, 1}, {3, 1}}),
-                                       encode_density(grid, {}, {}, {}), Bytes()};
-  const std::vector<RoadSample> roads = merge_record_roads(payloads);
-  ASSERT_EQ(roads.size(), 2001);
-  EXPECT_EQ(roads[0], (RoadSample{0, 1}));
-  EXPECT_EQ(roads[1], (RoadSample{3, 4, 1400, 2, 199, 1}));
-  EXPECT_EQ(roads.back(), many_roads.front());
-  EXPECT_EQ(merge_record_cells(payloads), count_density(grid, {}, pedestrians));
 }
 
 TEST(Density, SurfaceCellsAreUsedOnlyIfEveryRecordHasThem) {
@@ -51,7 +35,7 @@ TEST(Density, SurfaceCellsAreUsedOnlyIfEveryRecordHasThem) {
   mesh.cells = mesh_cells;
   const std::vector<Entity> entities = {{}, {.position = {0, 0, 1500}, .location = 1}, {.location = 2}};
   std::vector<DensityCell> cells;
-  for (const Entity& entity : entities) decode_density(encode_density(grid, mesh, {&entity, 1}, {}), cells);
+  for (const Entity& entity : entities) decode_density(encode_density(grid, mesh, {&entity, 1}), cells);
   merge_density_cells(cells);
   EXPECT_EQ(cells, (std::vector<DensityCell>{{0, 0, 0, 1},
                                              {kConnectorLayerFlag, 0, 0, 2},
@@ -61,7 +45,7 @@ TEST(Density, SurfaceCellsAreUsedOnlyIfEveryRecordHasThem) {
   EXPECT_TRUE(has_surface_cells(cells));
   EXPECT_EQ(merge_connector_cells(cells), (std::vector<DensityCell>{{0, 0, 0, 3}}));
 
-  decode_density(encode_density(grid, {}, entities, {}), cells);
+  decode_density(encode_density(grid, {}, entities), cells);
   merge_density_cells(cells);
   EXPECT_FALSE(has_surface_cells(cells));
 }

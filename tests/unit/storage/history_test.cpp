@@ -27,8 +27,6 @@ TEST(History, BatchesRoundTrip) {
   batch.ticks[0].tally.door_counts.add_count(1);
   batch.ticks[0].tally.trapped_spawn_point_count = 16;
   batch.ticks[0].tally.cohort_removal_counts.add_count(0, 4);
-  batch.ticks[0].tally.add_count(TallyKind::kLineVehicles, uint64_t{1} << 40, uint64_t{1} << 50);
-  batch.ticks[0].tally.add_count(TallyKind::kAreaVehicles, 2);
   batch.layouts[0].regions.push_back({3, 1, {{-5, 6, 7}, {8, 9, 10}}, NodeId{7}, NodeId{8}});
   batch.commits = {{9, 1234}};
   batch.counters = {1.5, 2, 3, 4};

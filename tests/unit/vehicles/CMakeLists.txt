@@ -1,1 +1,1 @@
-throng_add_test(vehicles throng_reference throng_compiler throng_partition throng_validation)
+throng_add_test(vehicles throng_reference throng_compiler throng_partition)

@@ -7,7 +7,6 @@
 #include "random_scenarios.h"
 #include "rotated_scenarios.h"
 #include "support/halo_round.h"
-#include "support/random_hazards.h"
 #include "support/seed_range.h"
 
 namespace throng {
@@ -31,14 +30,6 @@ TEST(TrafficReach, HoldsAtControlledJunctions) {
 
 TEST(TrafficReach, HoldsOnTangledRoadsWithClosures) {
   expect_traffic_rounds_equal_reference(make_tangle_scenario, 6);
-}
-
-TEST(TrafficReach, HoldsAtHazards) {
-  const auto make_scenario = [](uint32_t seed) {
-    return add_random_hazard(make_grid_scenario(seed), seed, 100,
-                             fmt::format("blocks: true, catches: {}", seed % 2 == 0));
-  };
-  expect_traffic_rounds_equal_reference(make_scenario, 2);
 }
 
 TEST(TrafficReach, HoldsAtCrosswalks) {

@@ -160,7 +160,7 @@ vehicles: [{id: cars, count: 1, from: [-290, 0], to: [300, 0]}]
   add_birth_queue_term(lane, 800, sums);
   const VehicleRouter router(run.get_model().get_world(), run.get_model().get_definition());
   ThreadPool pool(1);
-  const VehicleRoutes routes(router, 100, encode_first_section(network, sums), {}, nullptr, pool);
+  const VehicleRoutes routes(router, 100, encode_first_section(network, sums), nullptr, pool);
   const auto count_wrong_lanes = [&](int32_t offset_mm) {
     return network.turns[RouteChooser(routes, 100).find_route({.lane = lane}, lane, offset_mm).turn]
         .wrong_lane_count;

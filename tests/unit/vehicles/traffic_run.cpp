@@ -105,8 +105,6 @@ TrafficRun::TrafficRun(const std::string& yaml)
     : model_(make_model(yaml)),
       frame_(parse_catalog(model_.get_world().get_catalog_bytes()).frame),
       entities_(model_.create_initial_entities(kEverywhere)) {
-  for (const ContraflowChange& change : model_.get_definition().contraflows)
-    codecs_.emplace_back(model_.get_world(), change.network);
   tally_ = tally_initial_entities(entities_);
   record_trips();
 }
@@ -191,8 +189,6 @@ void TrafficRun::record_trips() {
 void TrafficRun::check_step(const StepOutput& output) {
   const int32_t max_displacement_mm = model_.get_reach().max_wide_displacement_mm;
   if (is_decision_tick(tick_)) jumped_ids_.clear();
-  const RunDefinition& definition = model_.get_definition();
-  const bool is_change_over = definition.count_contraflows(tick_) != definition.count_contraflows(tick_ + 1);
   for (uint32_t index = 0; index < entities_.size(); ++index) {
     const Entity& before = entities_[index];
     const Entity& after = output.next[index];
@@ -202,9 +198,8 @@ void TrafficRun::check_step(const StepOutput& output) {
     parking_count_ += !before.is_parked() && after.is_parked() ? 1 : 0;
     // The outer lane of a bend is longer than its offsets.
     const double max_travel_mm = after.speed / 10.0 * (1 + kMaxLaneStretch) + 300;
-    const bool may_shift =
-        before.is_parked() || ((is_decision_tick(tick_) || is_change_over) && after.is_parked());
-    const double max_lane_change_mm = is_decision_tick(tick_) ? 2 * kLaneWidthMm : is_change_over ? 500 : 0;
+    const bool may_shift = before.is_parked() || (is_decision_tick(tick_) && after.is_parked());
+    const double max_lane_change_mm = is_decision_tick(tick_) ? 2 * kLaneWidthMm : 0;
     const double distance_mm =
         std::hypot(after.position.x - before.position.x, after.position.y - before.position.y);
     require_condition(is_within(before.position, after.position, max_displacement_mm) &&
@@ -212,9 +207,9 @@ void TrafficRun::check_step(const StepOutput& output) {
                           (may_shift || distance_mm <= max_travel_mm + max_lane_change_mm),
                       "jump", tick_, before, after);
     require_condition(is_within(before.position, after.position, model_.get_reach().get_wide_step_mm()) ||
-                          jumped_ids_.insert(after.id).second || is_change_over,
+                          jumped_ids_.insert(after.id).second,
                       "second jump", tick_, before, after);
-    if (const Vehicle next = decode_vehicle(after, tick_ + 1); next.is_driving()) {
+    if (const Vehicle next = codec_.decode_vehicle(after, tick_ + 1); next.is_driving()) {
       // The path's own points are rounded.
       require_condition(
           is_within(after.position, find_path_point(network_, next, next.length_mm / 2).compute_position(),
@@ -269,7 +264,8 @@ void TrafficRun::check_isolated_steps(const StepOutput& output) {
 
 bool TrafficRun::is_leaving_deadlock(const Entity& pedestrian, const Entity& vehicle) const {
   const auto is_near_deadlock = [&](const Entity& other) {
-    return other.get_kind() == EntityKind::kVehicle && is_deadlocked(decode_vehicle(other, tick_ - 1)) &&
+    return other.get_kind() == EntityKind::kVehicle &&
+           is_deadlocked(codec_.decode_vehicle(other, tick_ - 1)) &&
            is_within(other.position, pedestrian.position, kDeadlockRangeMm + 1000);
   };
   return deadlock_overlaps_.contains({pedestrian.id, vehicle.id}) ||

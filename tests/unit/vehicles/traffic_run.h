@@ -63,7 +63,7 @@ class TrafficRun {
 
   Position locate_entity(const Entity& entity) const;
   /// `vehicle` is of the current tick.
-  Vehicle decode_vehicle(const Entity& vehicle) const { return decode_vehicle(vehicle, tick_); }
+  Vehicle decode_vehicle(const Entity& vehicle) const { return codec_.decode_vehicle(vehicle, tick_); }
   /// Whether its front is past the end of the lane that its rear is on, or has left.
   bool is_past_stop_line(const Entity& vehicle) const;
 
@@ -80,9 +80,6 @@ class TrafficRun {
   std::string describe_entities() const;
 
  private:
-  Vehicle decode_vehicle(const Entity& vehicle, Tick tick) const {
-    return codecs_[model_.get_definition().count_contraflows(tick)].decode_vehicle(vehicle, tick);
-  }
   void check_step(const StepOutput& output);
   bool is_isolation_check_due() const;
   void check_isolated_steps(const StepOutput& output);
@@ -93,8 +90,7 @@ class TrafficRun {
   Model model_;
   CongestionFeedback feedback_{model_};
   RoadNetwork network_ = view_road_network(model_.get_world().get_file());
-  /// Of road network 0, and then of each of RunDefinition::contraflows.
-  std::vector<VehicleCodec> codecs_{VehicleCodec(model_.get_world())};
+  VehicleCodec codec_{model_.get_world()};
   CoordinateFrame frame_;
   StepWorkspace workspace_;
   Tick tick_ = 0;

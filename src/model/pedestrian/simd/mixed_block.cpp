@@ -273,7 +273,7 @@ class MixedLaneWriter {
     const int32_t* const y = grid_.get_y();
     const uint32_t* const sources = grid_.get_sources();
     const Entity* const entities = call_.output.next.data();
-    const CellSegments& segments = call_.pedestrians.get_cell_segments(call_.tick);
+    const CellSegments& segments = call_.pedestrians.get_cell_segments();
     const int32_t* const slots = slots_;
     const CellRecord** const records = records_;
     LaneSet candidates = 0;
@@ -474,7 +474,7 @@ void list_target_thin_movers(const PedestrianCall& call) {
   if (movers.records.size() < movers.count + kPrefetchDistance)
     movers.records.resize(movers.count + kPrefetchDistance);
   for (size_t index = 0; index < kPrefetchDistance; ++index) {
-    movers.records[index] = find_record(call.pedestrians.get_cell_segments(call.tick),
+    movers.records[index] = find_record(call.pedestrians.get_cell_segments(),
                                         call.output.next[grid.get_sources()[movers.slots[index]]]);
   }
 }

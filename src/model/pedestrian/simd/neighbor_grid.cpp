@@ -152,10 +152,7 @@ class EntityReader {
   HWY_INLINE void add_other_entity(const Entity& entity) {
     if constexpr (kIsOwned)
       data_.class_indices.get(get_entity_class(entity)).push_back(&entity - input_.owned.data());
-    // A passenger that is not wide appears like a birth.
-    if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint &&
-        (entity.is_wide() || !entity.is_passenger()))
-      return;
+    if (entity.get_kind() != EntityKind::kPedestrianSpawnPoint) return;
     const Point2 position = get_plane_position(entity);
     if constexpr (kIsOwned) bounds_.add_point(position);
     if (bounds_.intersects({position, position})) data_.spawn_points.push_back(&entity);

@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "entity/congestion_schedule.h"
 #include "partition/planner.h"
 #include "validation/world_validation.h"
-#include "world/road_network.h"
 
 namespace throng {
 namespace {
@@ -62,7 +60,8 @@ std::string truncate_label(const std::string& text) {
 
 /// The model trusts the events.
 void validate_events(const RunDefinition& definition, const World& world) {
-  const uint32_t closable_count = world.get_closables().count_closables();
+  const ClosableLayout& closables = world.get_closables();
+  const uint32_t closable_count = closables.get_road_closable(closables.road_count);
   for (const Event& event : definition.events) {
     if (event.closable >= closable_count)
       throw InputError("an event has closable {}, but the world has {} closables", event.closable,
@@ -71,21 +70,6 @@ void validate_events(const RunDefinition& definition, const World& world) {
   if (const auto event = std::ranges::is_sorted_until(definition.events, {}, &Event::tick);
       event != definition.events.end())
     throw InputError("the event of tick {} follows one of a later tick", event->tick);
-  if (definition.start_ticks.size() != world.get_start_ticks().size()) {
-    throw InputError("the definition has {} starts, but the world has {} objects that start",
-                     definition.start_ticks.size(), world.get_start_ticks().size());
-  }
-  const std::span<const NetworkExtent> networks = view_road_network(world.get_file()).networks;
-  ContraflowChange previous;
-  for (const ContraflowChange& change : definition.contraflows) {
-    if (change.network >= networks.size() || networks[change.network].parent != previous.network)
-      throw InputError("the world has no road network {} that follows {}", change.network, previous.network);
-    if (change.tick <= previous.tick || change.tick != get_table_last_tick(change.tick)) {
-      throw InputError("a contraflow has tick {}, expected the last of a congestion table after tick {}",
-                       change.tick, previous.tick);
-    }
-    previous = change;
-  }
 }
 
 /// Throws unless the parent has committed `tick`, and `definition` gives the same states up to it.

@@ -139,8 +139,7 @@ std::vector<Record> RegionReplay::encode_records(uint64_t key, std::vector<Entit
   }
   if (density_grid_.is_sampled(tick_) && !entities.empty())
     records.push_back({{key, RecordKind::kDensity},
-                       encode_density(density_grid_, model_->get_world().get_mesh(), entities,
-                                      model_->sample_roads(tick_, entities))});
+                       encode_density(density_grid_, model_->get_world().get_mesh(), entities)});
   region.tick = tick_;
   region.entities = std::move(entities);
   return records;

@@ -1,1 +1,0 @@
-throng_add_test(carriers throng_reference throng_compiler throng_shard)

@@ -1,1 +1,0 @@
-throng_add_test(hazards throng_reference throng_compiler)

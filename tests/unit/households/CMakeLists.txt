@@ -1,1 +1,0 @@
-throng_add_test(households throng_query throng_compiler)

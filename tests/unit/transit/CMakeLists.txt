@@ -1,1 +1,0 @@
-throng_add_test(transit throng_model throng_compiler throng_reference throng_query)
