@@ -11,7 +11,7 @@ SIGTERM acted like a crash: a rolling restart of 42 processes caused 37 recoveri
 | The node requests `cluster drain` for itself | Rejected. The drain is stored in etcd and outlasts the process, so a restarted node would stay out of service |
 | A flag in the heartbeats, for the life of the process | **Chosen.** A new leader learns it within a ping, and it needs no etcd |
 | Exit when the status says `drained` | Rejected. That needs every run fully repaired and two other hosts, so a node would wait for unrelated repairs, or until its timeout at each shutdown of a whole cluster |
-| Exit when an audit finds none of this node's records left to copy | **Chosen.** When all nodes leave, nothing can be copied, so all exit within two audits |
+| Exit when an audit finds none of this node's records left to copy | **Chosen.** At first that also held when nothing could be copied, which [lost data](bugs/D3-nodes-exit-with-sole-copies.md) |
 
 The leaving node is the source of its own copies, because it no longer computes and so needs no pauses. It uses four targets, and does not wait for an earlier round of repair.
 I did not measure those two by themselves, nor a node with gigabytes.

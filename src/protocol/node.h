@@ -37,8 +37,9 @@ struct NodeConfig {
 class NodeProcess : public Machine {
  public:
   /// Asks the leader to move the node's regions and records to other nodes. Calls `end_process` once that is
-  /// done, when no leader is left to do it, or after `timeout`. Further calls do nothing.
-  virtual void start_leaving(Duration timeout, std::function<void()> end_process) = 0;
+  /// done, when no leader is left to do it, or after `timeout`: with true if no stored tick depends on the
+  /// node, and with false if one may. Further calls do nothing.
+  virtual void start_leaving(Duration timeout, std::function<void(bool)> end_process) = 0;
 };
 
 /// Starts a node, which registers with the coordinators, steps the regions that the leader assigns to it and

@@ -110,3 +110,20 @@ def test_a_node_without_a_leader_exits_with_status_0(tmp_path):
             assert node.wait(60) == 0
         finally:
             node.kill()
+
+
+def test_a_node_without_a_target_exits_with_status_3(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        cluster.submit_run(scenario, "--wait")
+        nodes = cluster.list_processes("node")
+        cluster.kill_processes(nodes)
+        command = [*nodes[0]["command"], "--drain-timeout", "1"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as node:
+            try:
+                assert "listens at" in node.stdout.readline()
+                node.terminate()
+                assert "may have the only copies" in node.communicate(timeout=60)[0]
+                assert node.returncode == 3
+            finally:
+                node.kill()
+    shutil.rmtree(cluster.directory / "etcd")

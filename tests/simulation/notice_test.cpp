@@ -1,13 +1,11 @@
 // A node that gets SIGTERM hands over its regions and records, and then exits.
 
-#include "simulation/cluster_fixture.h"
+#include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr RunId kRun = TestCluster::kRun;
 
 /// Returns the time until the last of `nodes` has exited.
 Duration wait_for_exits(TestCluster& cluster, const std::vector<NodeId>& nodes) {
@@ -19,10 +17,43 @@ Duration wait_for_exits(TestCluster& cluster, const std::vector<NodeId>& nodes) 
   return cluster.get_time() - start_time;
 }
 
+void give_notice(TestCluster& cluster, const std::vector<NodeId>& nodes, Duration timeout = 110s) {
+  for (const NodeId node : nodes) cluster.give_notice(cluster.get_nodes()[node], timeout);
+}
+
 Duration remove_with_notice(TestCluster& cluster, const std::vector<NodeId>& nodes) {
-  for (const NodeId node : nodes) cluster.give_notice(cluster.get_nodes()[node]);
+  give_notice(cluster, nodes);
   return wait_for_exits(cluster, nodes);
 }
+
+/// Checks that `nodes` exit with status 0, and that the other disks then have the run on `host_count` hosts.
+void check_handover(TestCluster& cluster, const std::vector<NodeId>& nodes, size_t host_count) {
+  wait_for_exits(cluster, nodes);
+  // A commit that was pending at the exit would be reported by then.
+  cluster.run_for(200ms);
+  std::vector<std::pair<std::string, SimulatedDisk*>> disks;
+  for (Server& node : cluster.get_nodes()) {
+    if (std::ranges::count(nodes, node.id) == 0) {
+      disks.emplace_back(node.host, &node.disk);
+    } else {
+      EXPECT_TRUE(node.has_exited_as_dispensable) << "node " << node.id;
+    }
+  }
+  cluster.get_checker().check_disks(kRun, disks, host_count);
+  cluster.get_checker().check_inputs(kRun, disks, host_count);
+}
+
+const std::vector<NodeId> kFirstNodes = {NodeId(0), NodeId(1)};
+
+/// kFirstNodes hold a finished run, and `added_count` further hosts have joined since.
+struct GrownCluster : TestCluster {
+  explicit GrownCluster(uint32_t added_count) : TestCluster({2, 2, 1}) {
+    start_run();
+    finish_run();
+    for (uint32_t index = 0; index < added_count; ++index) add_node(fmt::format("new-host-{}", index));
+    run_for(5s);
+  }
+};
 
 SIMULATION_TEST(NoticeTest, BothHoldersOfARegionLeaveWithoutARollbackOrALostCopy) {
   for (const uint32_t zone_count : {0, 3}) {
@@ -75,14 +106,98 @@ SIMULATION_TEST(NoticeTest, TheLastHostGetsACopyOfEverything) {
 }
 
 SIMULATION_TEST(NoticeTest, NodesExitSoonIfTooFewHostsRemainToTakeOver) {
-  for (const std::vector<NodeId>& nodes :
-       {std::vector{NodeId(0), NodeId(1)}, {NodeId(0), NodeId(1), NodeId(2)}}) {
-    TestCluster cluster({3, 3, 1});
-    cluster.options.ticks_per_second = 10;
-    cluster.start_run();
-    EXPECT_LT(remove_with_notice(cluster, nodes), 5s);
-    for (const NodeId node : nodes) cluster.start_server(cluster.get_nodes()[node]);
-    cluster.finish_run();
+  TestCluster cluster({3, 3, 1});
+  cluster.options.ticks_per_second = 10;
+  cluster.start_run();
+  EXPECT_LT(remove_with_notice(cluster, kFirstNodes), 5s);
+  check_handover(cluster, kFirstNodes, 1);
+  for (const NodeId node : kFirstNodes) cluster.start_server(cluster.get_nodes()[node]);
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(NoticeTest, NodesWithoutATargetExitAtTheirTimeoutAndReportSoleCopies) {
+  const std::vector nodes = {NodeId(0), NodeId(1), NodeId(2)};
+  TestCluster cluster({3, 3, 1});
+  cluster.options.ticks_per_second = 10;
+  cluster.start_run();
+  give_notice(cluster, nodes, 20s);
+  cluster.run_for(19900ms);
+  for (const Server& node : cluster.get_nodes()) EXPECT_NE(node.process, nullptr);
+  EXPECT_LT(wait_for_exits(cluster, nodes), 300ms);
+  for (Server& node : cluster.get_nodes()) {
+    EXPECT_FALSE(node.has_exited_as_dispensable);
+    cluster.start_server(node);
+  }
+  cluster.finish_run();
+}
+
+SIMULATION_TEST(NoticeTest, AHostWithSpaceGetsACopyFromFullDisks) {
+  GrownCluster cluster(0);
+  for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
+  cluster.run_for(5s);
+  cluster.add_node("new-host");
+  cluster.run_for(5s);
+  give_notice(cluster, kFirstNodes);
+  check_handover(cluster, kFirstNodes, 1);
+}
+
+SIMULATION_TEST(NoticeTest, NodesWaitForHostsThatRestart) {
+  GrownCluster cluster(2);
+  for (const int node : {2, 3}) cluster.stop_server(cluster.get_nodes()[node]);
+  give_notice(cluster, kFirstNodes);
+  cluster.run_for(1s);
+  for (const int node : {2, 3}) cluster.start_server(cluster.get_nodes()[node]);
+  check_handover(cluster, kFirstNodes, 2);
+}
+
+SIMULATION_TEST(NoticeTest, NodesWaitForRunsThatTheMetadataStoreHasLost) {
+  GrownCluster cluster(2);
+  Server& coordinator = cluster.get_coordinators()[0];
+  cluster.forget_run(kRun);
+  cluster.stop_server(coordinator);
+  cluster.restore_metadata({});
+  cluster.start_server(coordinator);
+  give_notice(cluster, kFirstNodes);
+  check_handover(cluster, kFirstNodes, 2);
+}
+
+SIMULATION_TEST(NoticeTest, DrainedNodesTakeOverIfNoOthersRemain) {
+  GrownCluster cluster(2);
+  for (const NodeId node : {NodeId(2), NodeId(3)}) {
+    request_drain(cluster, node);
+    wait_until_drained(cluster, node);
+  }
+  give_notice(cluster, kFirstNodes);
+  check_handover(cluster, kFirstNodes, 2);
+  EXPECT_EQ(find_node_state(cluster, NodeId(2)), NodeState::kDraining);
+}
+
+/// All hosts but one or two get notice during a run. Each of the others may be down or full for a while.
+SIMULATION_TEST(NoticeTest, RandomNoticesWithTooFewTargetsLoseNoTick) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Random random(seed);
+    const auto node_count = static_cast<uint32_t>(3 + random.draw_index(3));
+    TestCluster cluster({node_count, node_count, 2}, seed);
+    cluster.start_run(static_cast<Tick>(5 + random.draw_index(60)));
+    const size_t staying_count = 1 + random.draw_index(2);
+    std::vector<NodeId> leaving_nodes;
+    EventQueue& events = cluster.get_system().events;
+    for (Server& node : cluster.get_nodes()) {
+      const Duration delay = random.draw_log_duration(1ms, 500ms);
+      const Duration end_delay = delay + random.draw_log_duration(100ms, 20s);
+      if ((node.id + seed) % node_count >= staying_count) {
+        leaving_nodes.push_back(node.id);
+        events.schedule_event(delay, [&] { cluster.give_notice(node); });
+      } else if (random.draw_percent(30)) {
+        events.schedule_event(delay, [&] { cluster.stop_server(node); });
+        events.schedule_event(end_delay, [&] { cluster.start_server(node); });
+      } else if (random.draw_percent(30)) {
+        events.schedule_event(delay, [&] { node.disk.is_full = true; });
+        events.schedule_event(end_delay, [&] { node.disk.is_full = false; });
+      }
+    }
+    check_handover(cluster, leaving_nodes, 1);
   }
 }
 
@@ -91,6 +206,7 @@ SIMULATION_TEST(NoticeTest, ANodeExitsSoonWithoutALeader) {
   cluster.start_run();
   cluster.stop_server(*cluster.find_leader());
   EXPECT_LT(remove_with_notice(cluster, {NodeId(0)}), 5500ms);
+  EXPECT_FALSE(cluster.get_nodes()[0].has_exited_as_dispensable);
 }
 
 SIMULATION_TEST(NoticeTest, ANodeWhoseCopiesDoNotArriveExitsAtItsTimeout) {
@@ -102,6 +218,7 @@ SIMULATION_TEST(NoticeTest, ANodeWhoseCopiesDoNotArriveExitsAtItsTimeout) {
   const Duration duration = wait_for_exits(cluster, {NodeId(0)});
   EXPECT_GE(duration, 2s);
   EXPECT_LT(duration, 2200ms);
+  EXPECT_FALSE(cluster.get_nodes()[0].has_exited_as_dispensable);
 }
 
 SIMULATION_TEST(NoticeTest, ARestartedNodeComputesAgain) {

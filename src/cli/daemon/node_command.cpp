@@ -18,6 +18,8 @@ namespace {
 constexpr uint64_t kBytesPerMegabyte = 1'000'000;
 /// The rest is for the system, the world file, and the growth between two checks.
 constexpr uint64_t kMemoryBudgetPercent = 90;
+/// After SIGTERM, if the node may have the only copies of committed ticks.
+constexpr int kExitIncompleteHandover = 3;
 
 struct NodeArguments {
   DaemonOptions daemon;
@@ -68,8 +70,9 @@ void run_node(const NodeArguments& arguments) {
   spdlog::info("node {} of host {} listens at {}", config.id, config.host, config.address);
   const std::unique_ptr<NodeProcess> node = make_node(std::move(config), environment);
   signals.async_wait([&](std::error_code, int) {
-    node->start_leaving(std::chrono::seconds(arguments.drain_timeout_seconds),
-                        [] { std::_Exit(EXIT_SUCCESS); });
+    node->start_leaving(std::chrono::seconds(arguments.drain_timeout_seconds), [](bool is_dispensable) {
+      std::_Exit(is_dispensable ? EXIT_SUCCESS : kExitIncompleteHandover);
+    });
   });
   environment.run_machine(*node);
 }

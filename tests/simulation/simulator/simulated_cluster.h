@@ -22,6 +22,8 @@ struct Server {
   std::shared_ptr<SimulatedProcess> process;
   /// Applies from the next start.
   std::string zone;
+  /// Whether its last exit after give_notice had status 0.
+  bool has_exited_as_dispensable = false;
 
   Coordinator& get_coordinator() const { return static_cast<Coordinator&>(*process->machine); }
 };

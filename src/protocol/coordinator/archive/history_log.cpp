@@ -136,9 +136,9 @@ uint64_t HistoryLog::count_under_replicated_batches() const {
   return count > 0 && is_appending() ? count - 1 : count;
 }
 
-bool HistoryLog::do_all_holders_have(size_t batch_count) const {
-  return std::ranges::all_of(holders_, [&](const auto& entry) {
-    const BatchSet backlog = get_backlog(entry.first);
+bool HistoryLog::is_handed_over(size_t batch_count) const {
+  return do_staying_holders_have_copies(node_client_.get_membership(), holders_, [&](NodeId node) {
+    const BatchSet backlog = get_backlog(node);
     return backlog.empty() || batches_.get_index(boost::icl::first(backlog)) >= batch_count;
   });
 }

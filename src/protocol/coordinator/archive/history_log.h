@@ -39,8 +39,8 @@ class HistoryLog {
   size_t get_durable_batch_count() const { return batches_.get_size() - (is_appending() ? 1 : 0); }
   /// Durable batches that lack a second copy on a current holder.
   uint64_t count_under_replicated_batches() const;
-  /// Whether each holder has acknowledged the first `batch_count` batches.
-  bool do_all_holders_have(size_t batch_count) const;
+  /// Whether some holders are not leaving, and each of them has acknowledged the first `batch_count` batches.
+  bool is_handed_over(size_t batch_count) const;
   /// A holder that has not acknowledged the batch being appended.
   std::optional<NodeId> find_awaited_holder() const;
   auto take_full_chunks() { return batches_.take_full_chunks(); }

@@ -18,12 +18,12 @@ struct HolderSite {
   std::string domain;
 };
 
-/// Keeps `holders` on placement nodes that are spread as TargetChooser requires; two may share a host.
+/// Keeps `holders` on copy targets that are spread as TargetChooser requires; two may share a host.
 /// Prefers nodes with a low `get_rank`, and returns those that it adds.
 template <typename Holder, typename GetRank>
 std::vector<const Member*> replace_holders(const Membership& membership, std::map<NodeId, Holder>& holders,
                                            GetRank get_rank) {
-  const std::vector<PlannerNode> candidates = membership.list_placement_nodes();
+  const std::vector<PlannerNode> candidates = membership.list_copy_targets();
   std::erase_if(holders, [&](const auto& entry) {
     return membership.find_member(entry.first)->session != entry.second.session ||
            std::ranges::find(candidates, entry.first, &PlannerNode::id) == candidates.end();
@@ -35,8 +35,11 @@ std::vector<const Member*> replace_holders(const Membership& membership, std::ma
     holders[node].host = added.back()->host;
   };
   // Draining nodes are candidates if only one other host remains, which then needs a copy.
+  const bool has_undrained_candidate = std::ranges::any_of(
+      candidates, [&](const PlannerNode& node) { return !membership.find_member(node.id)->is_draining; });
   const auto is_staying = [&](const PlannerNode& node) {
-    return !membership.find_member(node.id)->is_draining;
+    const Member& member = *membership.find_member(node.id);
+    return has_undrained_candidate ? !member.is_draining : !member.is_leaving;
   };
   const auto is_staying_holder = [&](const PlannerNode& node) {
     return holders.contains(node.id) && is_staying(node);
@@ -55,6 +58,19 @@ std::vector<const Member*> replace_holders(const Membership& membership, std::ma
   for (auto& [node, holder] : holders)
     holder.domain = domains.get_domain(holder.host, membership.find_member(node)->zone);
   return added;
+}
+
+/// Whether some of `holders` are not leaving, and `has_copy` holds for each of those.
+template <typename Holder, typename HasCopy>
+bool do_staying_holders_have_copies(const Membership& membership, const std::map<NodeId, Holder>& holders,
+                                    HasCopy has_copy) {
+  bool has_staying_holder = false;
+  for (const auto& [node, holder] : holders) {
+    if (membership.find_member(node)->is_leaving) continue;
+    if (!has_copy(node)) return false;
+    has_staying_holder = true;
+  }
+  return has_staying_holder;
 }
 
 /// Whether `copies` are on two hosts and in two failure domains.

@@ -88,8 +88,9 @@ bool ManifestReplicator::is_updating() const {
   return std::ranges::any_of(holders_, [](const auto& entry) { return entry.second.is_updating; });
 }
 
-bool ManifestReplicator::have_all_holders_confirmed() const {
-  return std::ranges::all_of(holders_, [](const auto& entry) { return entry.second.is_confirmed; });
+bool ManifestReplicator::is_handed_over() const {
+  return do_staying_holders_have_copies(node_client_.get_membership(), holders_,
+                                        [this](NodeId node) { return holders_.at(node).is_confirmed; });
 }
 
 bool ManifestReplicator::is_replicated() const {

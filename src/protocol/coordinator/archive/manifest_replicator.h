@@ -26,7 +26,8 @@ class ManifestReplicator {
 
   /// Whether holders of two failure domains have confirmed their copies.
   bool is_replicated() const;
-  bool have_all_holders_confirmed() const;
+  /// Whether some holders are not leaving, and each of them has confirmed its copies.
+  bool is_handed_over() const;
   /// Whether a holder has yet to answer since set_manifest.
   bool is_updating() const;
 

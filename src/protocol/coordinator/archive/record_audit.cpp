@@ -124,6 +124,8 @@ class SpanAuditor {
       if (std::ranges::all_of(holders, [this](NodeId holder) { return get_node(holder).is_isolated; }))
         audit_.lost_ticks.push_back({span.first_tick, span.last_tick});
       if (!holders.empty()) add_transfer(span, holders, sites, false);
+      if (std::ranges::none_of(holders, std::bind_front(&SpanAuditor::is_staying, this)))
+        add_needed_nodes(holders);
       return;
     }
     if (sites.domains.size() < 2 && add_transfer(span, holders, sites, true)) {
@@ -196,12 +198,21 @@ class SpanAuditor {
     }
     if (!best) return false;
     audit_.transfers[{source, best->second}].push_back(span);
-    for (const NodeId holder : holders) {
-      if (!get_node(holder).is_leaving) continue;
-      Tick& tick = audit_.first_pending_ticks.try_emplace(holder, kNoTick).first->second;
-      tick = std::min(tick, span.first_tick);
-    }
+    add_needed_nodes(holders);
     return true;
+  }
+
+  void add_needed_nodes(std::span<const NodeId> holders) {
+    for (const NodeId holder : holders) {
+      if (get_node(holder).is_leaving) audit_.needed_leaving_nodes.insert(holder);
+    }
+  }
+
+  /// A draining node stays only while the cluster needs it as a target.
+  bool is_staying(NodeId node) const {
+    const AuditNode::Role role = get_node(node).role;
+    return role == AuditNode::Role::kHolder ||
+           (role == AuditNode::Role::kDraining && std::ranges::count(inputs_.targets, node) != 0);
   }
 
   /// Regions with the same first holder get the same targets, because each further set of hosts could be

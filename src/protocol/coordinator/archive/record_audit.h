@@ -15,7 +15,7 @@ inline constexpr size_t kCheckpointCopyCount = 3;
 /// A node as an audit sees it.
 struct AuditNode {
   enum class Role : uint8_t {
-    /// Its copies are only sources: its disk has failed, or it lacks the fork's reference.
+    /// Its copies are only sources: it is leaving, its disk has failed, or it lacks the fork's reference.
     kSource,
     /// The same, but it may receive a record's second copy in all.
     kDraining,
@@ -67,8 +67,8 @@ struct Audit {
   uint64_t under_replicated_count = 0;
   /// What each source should copy to each target.
   std::map<std::pair<NodeId, NodeId>, std::vector<RecordSpan>> transfers;
-  /// For each leaving node that holds under-replicated records with a transfer: the first tick of those.
-  std::map<NodeId, Tick> first_pending_ticks;
+  /// The leaving nodes that hold a record with a transfer, or one that no staying node has.
+  std::set<NodeId> needed_leaving_nodes;
   /// What each node may remove; empty while any copy is missing.
   std::map<NodeId, std::vector<RecordSpan>> surplus_copies;
   /// The first tick with a missing or removable copy, or kNoTick.

@@ -125,15 +125,16 @@ void Repairer::start_wide_checkpoint_if_due() {
 
 AuditInputs Repairer::make_audit_inputs(const InventoryScan& scan) const {
   using enum AuditNode::Role;
-  const std::vector<PlannerNode> targets = node_client_.get_membership().list_placement_nodes();
-  const FailureDomains domains(targets);
+  const FailureDomains domains(node_client_.get_membership().list_placement_nodes());
   AuditInputs inputs{.seed = environment_.generate_random(), .repair_copies = scan.repair_copies};
-  for (const PlannerNode& target : targets) inputs.targets.push_back(target.id);
+  for (const PlannerNode& target : node_client_.get_membership().list_copy_targets()) {
+    if (!is_leaving(target.id)) inputs.targets.push_back(target.id);
+  }
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     const bool lacks_reference = shared_ticks_.needs_references && scan.unreferenced_nodes.contains(id);
     AuditNode& node = inputs.nodes[id] = {member.host, domains.get_domain(member.host, member.zone)};
     node.role = member.is_draining || member.faults.contains(FaultKind::kCrashLoop) ? kDraining : kHolder;
-    if (scan.failed_disk_nodes.contains(id) || lacks_reference) node.role = kSource;
+    if (scan.failed_disk_nodes.contains(id) || lacks_reference || member.is_leaving) node.role = kSource;
     node.is_leaving = member.is_leaving;
     node.is_isolated = is_isolated(id);
     node.is_trusted = member.can_store() && scan.verified_nodes.contains(id) &&

@@ -38,6 +38,10 @@ bool has_answered_probe(const Member& member, Time now) {
   return member.probe_answer_time > now - 2 * kRegistrationTimeout;
 }
 
+PlannerNode make_planner_node(const Member& member) {
+  return {member.id, member.host, member.thread_count, member.zone, member.contention.is_contended};
+}
+
 }  // namespace
 
 Membership::Membership(Environment& environment, Messenger& messenger)
@@ -407,6 +411,18 @@ void Membership::exclude_node(RunId run, NodeId node, const std::string& reason)
   start_session(member);
 }
 
+std::vector<PlannerNode> Membership::list_copy_targets() const {
+  std::vector<PlannerNode> nodes = list_placement_nodes();
+  const auto is_handing_over = [](const auto& entry) {
+    return entry.second.is_leaving && entry.second.is_reachable;
+  };
+  if (!nodes.empty() || std::ranges::none_of(members_, is_handing_over)) return nodes;
+  for (const auto& [id, member] : members_) {
+    if (member.can_store()) nodes.push_back(make_planner_node(member));
+  }
+  return nodes;
+}
+
 std::vector<PlannerNode> Membership::list_run_nodes(RunId run,
                                                     const std::function<bool(NodeId)>& filter) const {
   const std::map<NodeId, std::string> exclusions = list_exclusions(run);
@@ -461,9 +477,9 @@ std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bo
   for (const bool includes_draining : {false, true}) {
     std::vector<PlannerNode> nodes;
     for (const auto& [id, member] : members_) {
-      if (member.can_store() && (includes_draining || !member.is_draining) && (!filter || filter(id))) {
-        nodes.push_back({id, member.host, member.thread_count, member.zone, member.contention.is_contended});
-      }
+      if (member.can_store() && !member.is_leaving && (includes_draining || !member.is_draining) &&
+          (!filter || filter(id)))
+        nodes.push_back(make_planner_node(member));
     }
     if (std::ranges::any_of(nodes, [&](const PlannerNode& node) { return node.host != nodes[0].host; }))
       return nodes;

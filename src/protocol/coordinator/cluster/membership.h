@@ -76,8 +76,11 @@ class Membership {
   /// When the last new node ID registered.
   Time get_registration_time() const { return registration_time_; }
 
-  /// The members that satisfy `filter` and should receive new records: those that can store, and are not
-  /// draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
+  /// The members that may receive copies of what is stored: the placement nodes. If there are none while a
+  /// node is leaving, all that can store, so that the last host gets a copy and pending commits complete.
+  std::vector<PlannerNode> list_copy_targets() const;
+  /// The members that satisfy `filter` and should receive new records: those that can store, are not leaving,
+  /// and are not draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
   std::vector<PlannerNode> list_placement_nodes(const std::function<bool(NodeId)>& filter = nullptr) const;
   /// The nodes that answer the leader's pings, or a standby's probes.
   std::vector<NodeId> list_reached_nodes() const;

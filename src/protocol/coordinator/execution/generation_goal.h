@@ -28,7 +28,8 @@ struct GenerationEnd {
     kCompleted,
     /// By the failure of a node, a link or a disk.
     kInterrupted,
-    /// Without a failure, because a new map should not wait for the granted ticks.
+    /// Without a failure, because a new map should not wait for the granted ticks, or none can omit a leaving
+    /// node.
     kRevoked,
     /// Because a record of the tick to restore is absent or corrupt.
     kMissingRecords,

@@ -16,19 +16,22 @@ void DepartureTracker::update_departures(const std::function<bool(NodeId)>& is_n
     if (member.is_leaving && member.can_serve_reads()) leaving_members.push_back(&member);
   }
   if (leaving_members.empty()) return;
-  std::set<std::string_view> staying_hosts;
-  for (const auto& [id, member] : membership.get_members()) {
-    if (!member.is_draining && member.is_reachable) staying_hosts.insert(member.host);
-  }
+  const bool has_lost_holder = detect_lost_holder();
+  const bool are_runs_listed = sweeper_.are_runs_listed();
   for (const Member* const member : leaving_members) {
     LeavingNode& node = nodes_.try_emplace(member->id, LeavingNode{member->session}).first->second;
     if (node.is_released) continue;
-    // Regions can move only to two hosts.
-    if (staying_hosts.size() >= 2 && is_needed(member->id)) {
-      node.goals.clear();
+    NodeEvidence evidence{
+        .is_leaving = true,
+        .has_pending_ticks = is_needed(member->id),
+        .are_runs_listed = are_runs_listed && !sweeper_.get_registry().is_silent(member->id)};
+    if (evidence.has_pending_ticks || has_lost_holder) node.goals.clear();
+    if (!evidence.has_pending_ticks) evidence.copies = check_goals(member->id, node.goals);
+    if (const std::optional<std::string_view> dependency = find_node_dependency(evidence)) {
+      if (node.logged_dependencies.insert(*dependency).second)
+        spdlog::info("node {} may not exit yet: {}", member->id, *dependency);
       continue;
     }
-    if (!check_goals(member->id, node.goals)) continue;
     spdlog::info("node {} may exit", member->id);
     node.is_released = true;
     wire::Envelope envelope;
@@ -37,33 +40,67 @@ void DepartureTracker::update_departures(const std::function<bool(NodeId)>& is_n
   }
 }
 
-bool DepartureTracker::check_goals(NodeId node, std::map<RunId, RunGoal>& goals) {
-  // Without two hosts nothing is copied, and no run loads.
-  const bool can_copy = !node_client_.get_membership().list_placement_nodes().empty();
-  bool are_all_reached = true;
-  for (const auto& [run, archive] : archives_) {
-    if (!archive->is_loaded()) {
-      are_all_reached &= !can_copy || !archive->get_error().empty();
-      continue;
-    }
-    Repairer& repairer = archive->get_repairer();
-    Committer& committer = archive->get_committer();
-    RunGoal& goal = goals[run];
-    if (goal.history.expired() || goal.history.lock() != committer.get_shared_history()) {
-      goal = {committer.get_shared_history(), repairer.request_prompt_audit(),
-              committer.get_durable_tick_count(), committer.get_log().get_batches().get_size()};
-    }
-    const Audit& audit = repairer.get_audit();
-    const auto pending_tick = audit.first_pending_ticks.find(node);
-    const ManifestReplicator* const replicator = archive->get_source().find_replicator();
-    goal.is_reached |=
-        repairer.get_audit_number() >= goal.audit_number && audit.is_complete &&
-        (pending_tick == audit.first_pending_ticks.end() || pending_tick->second >= goal.tick_count) &&
-        committer.get_log().do_all_holders_have(goal.batch_count) &&
-        (replicator == nullptr || replicator->have_all_holders_confirmed());
-    are_all_reached &= goal.is_reached;
+bool DepartureTracker::detect_lost_holder() {
+  const Membership& membership = node_client_.get_membership();
+  // One that is leaving by now hands its copies over itself.
+  const bool has_loss = std::ranges::any_of(std::exchange(holder_sessions_, {}), [&](const auto& entry) {
+    return membership.find_member(entry.first)->session != entry.second;
+  });
+  for (const auto& [id, member] : membership.get_members()) {
+    if (member.can_serve_reads() && !member.is_leaving && !member.faults.contains(FaultKind::kCrashLoop))
+      holder_sessions_[id] = member.session;
   }
-  return are_all_reached;
+  return has_loss;
+}
+
+CopyEvidence DepartureTracker::check_goals(NodeId node, std::map<RunId, RunGoal>& goals) {
+  const bool has_placement_nodes = !node_client_.get_membership().list_placement_nodes().empty();
+  CopyEvidence evidence = CopyEvidence::kHandedOver;
+  for (const auto& [run, archive] : archives_) {
+    if (archive->get_error().empty())
+      evidence = std::min(evidence, check_goal(node, *archive, has_placement_nodes, goals[run]));
+  }
+  return evidence;
+}
+
+CopyEvidence DepartureTracker::check_goal(NodeId node, RunArchive& archive, bool has_placement_nodes,
+                                          RunGoal& goal) {
+  // No audit covers the records of lost summaries.
+  if (!archive.is_loaded() || archive.count_lost_summaries() > 0) {
+    goal = {};
+    return CopyEvidence::kNone;
+  }
+  Repairer& repairer = archive.get_repairer();
+  const Committer& committer = archive.get_committer();
+  const HistoryLog& log = committer.get_log();
+  if (goal.history.lock() != committer.get_shared_history() ||
+      (!has_placement_nodes &&
+       (committer.describe_wait() || log.get_batches().get_size() != goal.batch_count)))
+    goal = {committer.get_shared_history(),
+            log.get_batches().get_size() + (committer.has_queued_ticks() ? 1 : 0)};
+  if (!goal.audit_number) {
+    const bool has_pending_ticks = has_placement_nodes ? log.get_durable_batch_count() < goal.batch_count &&
+                                                             committer.count_pending_ticks() > 0
+                                                       : committer.describe_wait().has_value();
+    if (has_pending_ticks) return CopyEvidence::kNone;
+    goal.audit_number = repairer.request_prompt_audit();
+  }
+  // The copying goes on meanwhile, but a copy that the audit counts may be damaged.
+  if (!goal.are_records_handed_over && archive.has_unverified_copies()) {
+    goal.needs_further_audit = true;
+    return CopyEvidence::kNone;
+  }
+  if (std::exchange(goal.needs_further_audit, false)) goal.audit_number = repairer.request_prompt_audit();
+  const Audit& audit = repairer.get_audit();
+  if (!goal.are_records_handed_over &&
+      (repairer.get_audit_number() < goal.audit_number || !audit.is_complete))
+    return CopyEvidence::kNone;
+  goal.are_records_handed_over |= !audit.needed_leaving_nodes.contains(node);
+  const ManifestReplicator* const replicator = archive.get_source().find_replicator();
+  return goal.are_records_handed_over && log.is_handed_over(goal.batch_count) &&
+                 (replicator == nullptr || replicator->is_handed_over())
+             ? CopyEvidence::kHandedOver
+             : CopyEvidence::kAudited;
 }
 
 }  // namespace throng

@@ -1,18 +1,20 @@
 #pragma once
 
+#include "protocol/coordinator/term/node_dependency.h"
 #include "protocol/coordinator/term/run_sweeper.h"
 
 namespace throng {
 
-/// Tells each leaving node when it may exit: once no tick depends on it, and other nodes have what they can
-/// get of its records, histories and inputs.
+/// Gathers the evidence of find_node_dependency for each leaving node, and tells it when it may exit.
 class DepartureTracker {
  public:
-  DepartureTracker(Environment& environment, const NodeClient& node_client, const RunArchives& archives)
+  DepartureTracker(Environment& environment, const NodeClient& node_client, const RunArchives& archives,
+                   const RunSweeper& sweeper)
       : environment_(environment),
         start_time_(environment.get_time()),
         node_client_(node_client),
-        archives_(archives) {}
+        archives_(archives),
+        sweeper_(sweeper) {}
 
   /// Call it periodically, after the archives have learned of any change of the members. `is_needed` says
   /// whether an uncommitted tick depends on a node.
@@ -23,25 +25,36 @@ class DepartureTracker {
   struct RunGoal {
     /// Another archive of the run counts its audits anew.
     std::weak_ptr<const SharedHistory> history;
-    uint64_t audit_number = 0;
-    Tick tick_count = 0;
+    /// The history batches that may name records of the node, or be stored on it.
     size_t batch_count = 0;
-    bool is_reached = false;
+    /// Of the first audit that began after those were durable.
+    std::optional<uint64_t> audit_number{};
+    /// That audit may have counted unverified copies.
+    bool needs_further_audit = false;
+    bool are_records_handed_over = false;
   };
   struct LeavingNode {
     uint64_t session = 0;
     std::map<RunId, RunGoal> goals{};
     bool is_released = false;
+    std::set<std::string_view> logged_dependencies{};
   };
 
-  /// Sets the goals that are missing, and returns whether all are reached.
-  bool check_goals(NodeId node, std::map<RunId, RunGoal>& goals);
+  /// Whether a node whose copies an audit may have counted has failed since the previous call.
+  bool detect_lost_holder();
+  /// Sets the goals that are missing, and returns the least evidence of all runs.
+  CopyEvidence check_goals(NodeId node, std::map<RunId, RunGoal>& goals);
+  /// Without `has_placement_nodes`, the node may be a holder of the run's further history batches.
+  static CopyEvidence check_goal(NodeId node, RunArchive& archive, bool has_placement_nodes, RunGoal& goal);
 
   Environment& environment_;
   const Time start_time_;
   const NodeClient& node_client_;
   const RunArchives& archives_;
+  const RunSweeper& sweeper_;
   std::map<NodeId, LeavingNode> nodes_;
+  /// Of the members whose copies counted at the last detect_lost_holder.
+  std::map<NodeId, uint64_t> holder_sessions_;
 };
 
 }  // namespace throng

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/coordinator/term/node_dependency.h"
+
 namespace throng {
 namespace {
 
@@ -60,7 +62,7 @@ void DrainTracker::update_drains() {
   }
   if (draining_nodes_.empty() && departed_nodes_.empty()) return audit_numbers_.clear();
   if (are_draining_nodes_in_use()) {
-    for (const PlannerNode& node : membership_.list_placement_nodes()) run_table_.reopen_drain(node.id);
+    for (const PlannerNode& node : membership_.list_copy_targets()) run_table_.reopen_drain(node.id);
     return audit_numbers_.clear();
   }
   std::erase_if(audit_numbers_, [this](const auto& entry) { return !archives_.contains(entry.first); });
@@ -102,17 +104,17 @@ void DrainTracker::update_audit(RunArchive& archive) {
 }
 
 std::vector<NodeId> DrainTracker::list_dispensable_nodes(const std::set<NodeId>& nodes) const {
-  // No audit covers the runs that only the nodes know.
-  if (nodes.empty() || sweeper_.is_pending() || !sweeper_.get_unlisted_runs().empty() ||
-      membership_.has_overdue_member() || are_draining_nodes_in_use())
-    return {};
+  if (nodes.empty() || membership_.has_overdue_member() || are_draining_nodes_in_use()) return {};
+  NodeEvidence evidence{.are_runs_listed = sweeper_.are_runs_listed(), .copies = CopyEvidence::kReplicated};
   bool has_irreparable_run = false;
   for (const auto& [run, archive] : archives_) {
     if (!archive->get_error().empty()) continue;
     const auto number = audit_numbers_.find(run);
     if (number == audit_numbers_.end() || !archive->is_loaded() ||
-        archive->get_repairer().get_audit_number() < number->second || !is_repair_complete(*archive))
-      return {};
+        archive->get_repairer().get_audit_number() < number->second || !is_repair_complete(*archive)) {
+      evidence.copies = CopyEvidence::kNone;
+      break;
+    }
     has_irreparable_run |= archive->count_under_replicated_items() > 0;
   }
   std::vector<NodeId> dispensable_nodes;
@@ -122,9 +124,9 @@ std::vector<NodeId> DrainTracker::list_dispensable_nodes(const std::set<NodeId>&
     if (has_irreparable_run && (member == nullptr || !member->can_store())) return false;
     if (run_table_.may_lack_writes() && sweeper_.get_registry().list_silent_nodes().contains(node))
       return false;
-    if (member == nullptr) return true;
-    return !needed_nodes_.contains(node) && !run_scheduler_.needs_node(node) &&
-           !sweeper_.may_have_uncollected_runs(*member);
+    if (member != nullptr && sweeper_.may_have_uncollected_runs(*member)) return false;
+    evidence.has_pending_ticks = needed_nodes_.contains(node) || run_scheduler_.needs_node(node);
+    return !find_node_dependency(evidence);
   });
   return dispensable_nodes;
 }

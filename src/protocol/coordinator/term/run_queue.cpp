@@ -68,7 +68,7 @@ RunQueue::RunQueue(Environment& environment, NodeClient& node_client, RunTable& 
       run_scheduler_(environment, node_client, max_rollback_tick_count,
                      [this](RunId run, const std::string& error) { finish_run(run, error); }),
       drains_(environment, node_client.get_membership(), run_table, archives_, sweeper_, run_scheduler_),
-      departures_(environment, node_client, archives_),
+      departures_(environment, node_client, archives_, sweeper_),
       scheduler_(environment) {}
 
 void RunQueue::update_runs() {
