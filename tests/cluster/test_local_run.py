@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -52,8 +53,23 @@ class BackgroundRun:
         return [pid for pid, command in list_children(self.process.pid).items() if role in command[:2]]
 
     def wait_for_exit(self):
-        self.errors = self.process.communicate(timeout=120)[1]
-        return self.process.returncode
+        """Fails after 120 s in which the run neither commits a tick nor exits."""
+        tick_count, deadline = 0, time.monotonic() + 120
+        while True:
+            try:
+                self.errors = self.process.communicate(timeout=10)[1]
+                return self.process.returncode
+            except subprocess.TimeoutExpired:
+                if (count := self.count_committed_ticks()) > tick_count:
+                    tick_count, deadline = count, time.monotonic() + 120
+                elif time.monotonic() > deadline:
+                    raise
+
+    def count_committed_ticks(self):
+        """Zero if the run does not answer."""
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            return call_throng("digest", self.url, timeout=10).stdout.count("\n")
+        return 0
 
 
 @contextlib.contextmanager

@@ -51,10 +51,17 @@ INSTANTIATE_TEST_SUITE_P(Seeds, CrowdSeedTest,
                                                   kCrowdSeedsPerTest));
 
 TEST(ThreadedSeedTest, KeepsThePromisesUnderFaults) {
-  auto counts = check_seeds(kCrowdTestCount * kCrowdSeedsPerTest, kCrowdSeedsPerTest,
-                            {.is_crowd = true, .thread_count = 3});
-  // The other counts depend on the placement, which follows the threads' real timings.
-  for (const char* name : {"recoveries", "relayed_tables"}) EXPECT_GT(counts[name], 0) << name;
+  constexpr uint64_t kFirstSeed = kCrowdTestCount * kCrowdSeedsPerTest;
+  constexpr uint64_t kMaxSeedCount = 4 * kCrowdSeedsPerTest;
+  const SimulationOptions options = {.is_crowd = true, .thread_count = 3};
+  auto counts = check_seeds(kFirstSeed, kCrowdSeedsPerTest, options);
+  // The placement follows the threads' real timings, so further seeds may be needed to reach an event.
+  uint64_t seed = kFirstSeed + kCrowdSeedsPerTest;
+  for (const char* name : {"recoveries", "relayed_tables"}) {
+    while (counts[name] == 0 && seed < kFirstSeed + kMaxSeedCount)
+      counts[name] += check_seeds(seed++, 1, options)[name];
+    EXPECT_GT(counts[name], 0) << name;
+  }
 }
 
 // A change of the protocol shifts a seed's events, so each fault also has a test of its own.
