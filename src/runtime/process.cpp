@@ -12,6 +12,7 @@
 
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 namespace throng {
@@ -96,6 +97,16 @@ std::optional<pid_t> find_lock_holder(const std::filesystem::path& path) {
   if (holder && *holder <= 0)
     throw Error("{} is locked by a process of another machine or container", path.string());
   return holder;
+}
+
+bool is_process_killed(pid_t pid) {
+  constexpr std::string_view kPendingSignalsKey = "ShdPnd:";
+  std::ifstream status(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kPendingSignalsKey))
+      return (std::stoull(line.substr(kPendingSignalsKey.size()), nullptr, 16) >> (SIGKILL - 1) & 1) != 0;
+  }
+  return false;
 }
 
 bool is_file_locked(const std::filesystem::path& path) {

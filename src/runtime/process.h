@@ -38,6 +38,9 @@ std::optional<pid_t> find_lock_holder(const std::filesystem::path& path);
 /// Whether another process, of any machine or container, holds that lock.
 bool is_file_locked(const std::filesystem::path& path);
 
+/// Whether the process `pid` has received SIGKILL, and still exists.
+bool is_process_killed(pid_t pid);
+
 /// Returns a check of whether `path` no longer names its current file, which must stay open.
 std::function<bool()> make_replacement_check(const std::filesystem::path& path);
 

@@ -2,11 +2,14 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import fcntl
 import json
+import os
 import shutil
 import socket
 import subprocess
+import sys
 import threading
 import time
 import urllib.request
@@ -230,5 +233,37 @@ def test_a_restart_replaces_a_killed_process_that_releases_its_lock_late(tmp_pat
             # Node 1 starts after the lock of node 0 has been tested.
             wait_until(lambda: cluster.list_processes("node")[1]["pid"])
             lock.close()
+            restart.result()
+        assert all(process["pid"] for process in cluster.list_processes())
+
+
+@contextlib.contextmanager
+def hold_lock_in_killed_process(lock_path):
+    """A process takes the lock and gets SIGKILL. Its tracer delays its exit until the context ends."""
+    ptrace_seize, ptrace_detach, ptrace_o_traceexit = 0x4206, 17, 0x40
+    ptrace = ctypes.CDLL(None).ptrace
+    ptrace.argtypes = [ctypes.c_long] * 4
+    script = (
+        "import fcntl, sys; file = open(sys.argv[1], 'w'); fcntl.lockf(file, fcntl.LOCK_EX); input('\\n')"
+    )
+    command = [sys.executable, "-c", script, lock_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        assert ptrace(ptrace_seize, process.pid, 0, ptrace_o_traceexit) == 0
+        process.kill()
+        os.waitpid(process.pid, 0)
+        try:
+            yield
+        finally:
+            ptrace(ptrace_detach, process.pid, 0, 0)
+
+
+def test_a_restart_replaces_a_killed_process_without_which_the_cluster_is_ready(tmp_path):
+    with start_cluster(tmp_path / "cluster", *SIZE_OPTIONS) as cluster:
+        cluster.kill_processes(cluster.list_processes("coordinator")[:1])
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            with hold_lock_in_killed_process(cluster.directory / "locks/coordinator-0"):
+                restart = executor.submit(run_throng, "cluster", "up", "--dir", cluster.directory)
+                concurrent.futures.wait([restart], timeout=5)
             restart.result()
         assert all(process["pid"] for process in cluster.list_processes())
