@@ -99,6 +99,9 @@ struct RunRequest {
   RunOptions options;
   std::optional<ForkOrigin> fork;
   RunLabels labels;
+  /// The name of the world file, if `definition` has the hash of an earlier release, under which a cluster
+  /// accepts no file. Only for an uploaded run.
+  std::optional<Hash128> world_file_hash;
 };
 
 enum class RunState : uint8_t { kQueued, kRunning, kFinished, kCancelled, kFailed };

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/stop_signals.h"
+#include "base/stream_hasher.h"
 #include "storage/stored_tick_count.h"
 #include "world/sections.h"
 #include "world/world.h"
@@ -95,7 +96,7 @@ fs::path get_finished_marker_path(const fs::path& run_directory) {
 std::shared_ptr<const World> open_directory_world(const fs::path& directory,
                                                   const RunDefinition& definition) {
   std::shared_ptr<const World> world = open_world(get_world_path(directory));
-  if (hash_bytes(world->get_file().get_bytes()) != definition.world_hash)
+  if (!has_file_hash(world->get_file().get_bytes(), definition.world_hash))
     throw CorruptDataError("{} does not have the hash in run.json", get_world_path(directory).string());
   return world;
 }

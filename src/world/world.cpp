@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/stream_hasher.h"
 #include "world/sections.h"
 
 namespace throng {
@@ -66,7 +67,7 @@ std::shared_ptr<const World> make_world(Bytes bytes) {
 
 RunDefinition make_run_definition(const World& world) {
   const std::span<const Event> events = world.get_file().get_section<Event>(kEventsSection);
-  return {.world_hash = hash_bytes(world.get_file().get_bytes()),
+  return {.world_hash = compute_file_hash(world.get_file().get_bytes()),
           .seed = world.get_header().seed,
           .last_tick = world.get_header().duration,
           .events = {events.begin(), events.end()},

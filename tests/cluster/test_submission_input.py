@@ -1,8 +1,10 @@
 """What a cluster does with unusual submissions."""
 
+import hashlib
 import json
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 import pytest
 from throng_cli import run_throng, start_cluster
@@ -14,11 +16,12 @@ def small_cluster(tmp_path):
         yield cluster
 
 
-def send_request(url, body=None):
+def send_request(url, body=None, method=None):
     """Returns the status and the JSON of the response."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
     try:
-        with opener.open(url, body and json.dumps(body).encode(), timeout=120) as response:
+        with opener.open(urllib.request.Request(url, data, method=method), timeout=120) as response:
             return response.status, json.load(response)
     except urllib.error.HTTPError as error:
         return error.code, json.load(error)
@@ -42,6 +45,30 @@ def test_numbers_out_of_range_are_refused(small_cluster, scenario):
         assert (status, "expected an integer" in answer.get("error", "")) == (400, True), request
     request = {"definition": definition | {"last_tick": 7.0, "seed": 2**64 - 1}}
     assert send_request(f"{small_cluster.find_leader()['url']}/runs", request)[0] == 200
+
+
+def test_a_world_file_enters_a_cluster_only_under_its_sha256(small_cluster, scenario, tmp_path):
+    url = small_cluster.find_leader()["url"]
+    run = small_cluster.submit_run(scenario, "--ticks", 9, "--wait")
+    run_throng("cluster", "download", run, "--output", tmp_path / "run")
+    definition = send_request(f"{run}/definition")[1]
+    assert (
+        definition["world_hash"] == hashlib.sha256((tmp_path / "run/world.bin").read_bytes()).hexdigest()[:32]
+    )
+
+    # An earlier release named this file by its XXH3, for which anybody can construct another file.
+    earlier_run = Path(__file__).parents[1] / "data/stored-run-v3"
+    world = (earlier_run / "world.bin").read_bytes()
+    earlier_definition = json.loads((earlier_run / "run.json").read_text())["definition"]
+    status, answer = send_request(f"{url}/worlds/{earlier_definition['world_hash']}", world, "PUT")
+    assert (status, "SHA-256" in answer.get("error", "")) == (400, True)
+
+    for request, message in [
+        ({"definition": definition}, "only for a run of an earlier release"),
+        ({"definition": earlier_definition, "options": {"is_uploaded": True}}, "the definition's world_hash"),
+    ]:
+        status, answer = send_request(f"{url}/runs", request | {"world_file_hash": definition["world_hash"]})
+        assert (status, message in answer.get("error", "")) == (400, True), answer
 
 
 def test_an_urgent_run_and_an_urgent_fork_go_first(small_cluster, scenario):

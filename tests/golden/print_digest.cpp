@@ -2,8 +2,16 @@
 // It needs only the rules, so scripts/test-portability can build it for another processor.
 
 #include "base/error.h"
+#include "base/stream_hasher.h"
 #include "entity/simd_target.h"
 #include "support/crowd_simulation.h"
+
+#ifdef THRONG_WITHOUT_OPENSSL
+// No rule reads the world's hash, and the cross compilers have no OpenSSL.
+throng::Hash128 throng::compute_file_hash(ByteSpan /*bytes*/) {
+  return {};
+}
+#endif
 
 int main(int argc, char** argv) try {
   using namespace throng;

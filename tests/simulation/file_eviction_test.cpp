@@ -1,3 +1,4 @@
+#include "base/stream_hasher.h"
 #include "protocol/common/file_cache.h"
 #include "simulation/cluster_fixture.h"
 
@@ -32,7 +33,7 @@ SIMULATION_TEST(FileEvictionTest, AnEvictionAppliesToALoadInProgressButNotToLate
   SimulatedDisk target_disk;
   TestCluster cluster({2, 2, 1});
   const Bytes bytes(10'000, 7);
-  const Hash128 hash = hash_bytes(bytes);
+  const Hash128 hash = compute_file_hash(bytes);
   const std::filesystem::path path = get_cached_world_path("/worlds", hash);
   source_disk.replace_file(path, bytes);
   start_cache_process(cluster.get_system(), "source", source_disk);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/stream_hasher.h"
 #include "routing/route_graph.h"
 #include "shard/region_state.h"
 #include "simulation/cluster_fixture.h"
@@ -37,7 +38,7 @@ void submit_emptied_sections(bool has_valid_checksum, const std::string& expecte
       update_checksum(bytes);
     }
     RunRequest request = cluster.reference.make_request(2 + index, cluster.options);
-    request.definition.world_hash = hash_bytes(bytes);
+    request.definition.world_hash = compute_file_hash(bytes);
     cluster.find_leader()->disk.replace_file(get_cached_world_path("/worlds", request.definition.world_hash),
                                              bytes);
     EXPECT_THAT(cluster.submit_request(request), testing::HasSubstr(expected_error)) << index;

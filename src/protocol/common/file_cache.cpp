@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/stream_hasher.h"
 #include "storage/compression.h"
 #include "world/sections.h"
 
@@ -24,11 +25,15 @@ constexpr Duration kFirstSourceTimeout = 45s;
 /// Compressed chunks are kept for this long after the last request for their file.
 constexpr Duration kServedChunkRetention = 2s;
 
-/// Null unless the file of `hash` in `directory` verifies.
-SharedFile map_verified_file(FileSystem& file_system, const fs::path& directory, const Hash128& hash) {
+/// Null unless the file of `hash` in `directory` verifies. `known_bytes`, unless empty, have `hash`; a
+/// comparison is several times as fast as the hash.
+SharedFile map_verified_file(FileSystem& file_system, const fs::path& directory, const Hash128& hash,
+                             ByteSpan known_bytes = {}) {
   try {
     MappedBytes mapped = file_system.map_file_copy(get_cached_world_path(directory, hash));
-    return hash_bytes(mapped.bytes) == hash ? std::make_shared<MappedBytes>(std::move(mapped)) : nullptr;
+    const bool is_intact = known_bytes.empty() ? has_file_hash(mapped.bytes, hash)
+                                               : view_as_text(mapped.bytes) == view_as_text(known_bytes);
+    return is_intact ? std::make_shared<MappedBytes>(std::move(mapped)) : nullptr;
   } catch (const std::system_error&) {
     return nullptr;
   }
@@ -40,7 +45,7 @@ SharedFile cache_bytes(FileSystem& file_system, const fs::path& directory, const
   try {
     file_system.replace_file(get_cached_world_path(directory, hash), *bytes);
     // The processes of a machine share this copy.
-    if (SharedFile file = map_verified_file(file_system, directory, hash)) return file;
+    if (SharedFile file = map_verified_file(file_system, directory, hash, *bytes)) return file;
   } catch (const std::system_error& error) {
     spdlog::warn("cannot cache a file: {}", error.what());
   }
@@ -181,8 +186,9 @@ void FileCache::receive_chunk(const Hash128& hash, const Address& source, const 
       [&file_system = file_system_, directory = directories_.front(), hash, source, chunks = load.chunks,
        file_size = load.file_size] {
         const SharedBytes bytes = share_bytes(decompress_chunks(chunks, file_size));
-        if (const Hash128 actual = hash_bytes(*bytes); actual != hash)
-          throw CorruptDataError("the copy of {} has hash {}", source, format_hash(actual));
+        if (!has_file_hash(*bytes, hash))
+          throw CorruptDataError("the copy of {} has hash {}", source,
+                                 format_hash(compute_file_hash(*bytes)));
         return cache_bytes(file_system, directory, hash, bytes);
       },
       [this, hash, source](const FileResult& result) {
@@ -219,8 +225,8 @@ void FileCache::extract_catalog(SharedFile world_file,
       Executor::kRead,
       [&file_system = file_system_, directory = directories_.front(), world_file = std::move(world_file)] {
         const ByteSpan bytes = view_catalog(world_file);
-        const Hash128 hash = hash_bytes(bytes);
-        const SharedFile file = map_verified_file(file_system, directory, hash);
+        const Hash128 hash = compute_file_hash(bytes);
+        const SharedFile file = map_verified_file(file_system, directory, hash, bytes);
         return std::pair(hash, file ? file
                                     : cache_bytes(file_system, directory, hash,
                                                   share_bytes({bytes.begin(), bytes.end()})));

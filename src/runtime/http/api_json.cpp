@@ -146,6 +146,7 @@ void to_json(json& output, const RunRequest& request) {
             {"options", request.options},
             {"name", request.labels.name},
             {"owner", request.labels.owner}};
+  if (request.world_file_hash) output["world_file_hash"] = format_hash(*request.world_file_hash);
   if (!request.fork) return;
   output["fork"]["tick"] = request.fork->tick;
   for (const RunId ancestor : request.fork->ancestors)
@@ -163,6 +164,8 @@ void from_json(const json& input, RunRequest& request) {
                             "retained_tick_count", "round_ticks", "priority"}) {
       if (options.contains(key)) read_unsigned<uint32_t>(options, key);
     }
+    if (input.contains("world_file_hash"))
+      request.world_file_hash = parse_hash(input["world_file_hash"].get<std::string>());
     if (input.contains("fork")) request.fork = ForkOrigin{.tick = read_unsigned<Tick>(input["fork"], "tick")};
   } catch (const CorruptDataError& error) {
     throw InputError("{}", error.what());

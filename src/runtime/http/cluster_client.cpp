@@ -215,7 +215,9 @@ void ClusterClient::submit_run(RunRequest request, ByteSpan world) {
   // If the leader changes between the requests, the new one lacks the world file and answers with status 503.
   retry_while_unavailable(2 * leader_timeout_, [&] {
     if (!world.empty())
-      send_request("PUT", "/worlds/" + format_hash(request.definition.world_hash), view_as_text(world));
+      send_request("PUT",
+                   "/worlds/" + format_hash(request.world_file_hash.value_or(request.definition.world_hash)),
+                   view_as_text(world));
     send_request("POST", "/runs", json(request).dump(-1, ' ', false, json::error_handler_t::replace));
   });
 }

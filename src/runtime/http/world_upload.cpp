@@ -18,7 +18,8 @@ void store_uploaded_world(FileSystem& file_system, const std::filesystem::path& 
       file->append_bytes(part);
     });
     if (const Hash128 hash = hasher.get_hash(); hash != expected_hash)
-      throw InputError("the uploaded world has hash {}, not {}", format_hash(hash), hash_text);
+      throw InputError("the SHA-256 of the uploaded world starts with {}, not {}", format_hash(hash),
+                       hash_text);
     file->sync_file();
     temporary.replace_target();
   } catch (const CorruptDataError& error) {

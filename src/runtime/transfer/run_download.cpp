@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/stream_hasher.h"
 #include "runtime/http/api_json.h"
 #include "runtime/http/cluster_client.h"
 #include "runtime/open_run.h"
@@ -73,7 +74,7 @@ void prepare_directory(const std::filesystem::path& directory, const RunManifest
   check_output_directory(directory);
   const std::string world =
       ClusterClient(url.cluster_url).send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
-  if (hash_bytes(view_as_bytes(world)) != manifest.definition.world_hash)
+  if (!has_file_hash(view_as_bytes(world), manifest.definition.world_hash))
     throw CorruptDataError("the world file of run {} does not have the hash in its definition", url.run_id);
   create_run_directory(directory, manifest, WorldFile(view_as_bytes(world), nullptr));
 }

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/stream_hasher.h"
 #include "runtime/http/api_json.h"
 #include "runtime/process.h"
 #include "storage/run_directory.h"
@@ -86,7 +87,10 @@ RunId upload_run(const std::filesystem::path& directory, ClusterClient& client, 
       .options = {.retained_tick_count = source->get_progress().retained_tick_count, .is_uploaded = true},
       .labels = std::move(labels)};
   request.run = find_interrupted_upload(client, request).value_or(generate_run_id());
-  client.submit_run(request, get_system_file_system().map_file(get_world_path(directory)).bytes);
+  const MappedBytes world = get_system_file_system().map_file(get_world_path(directory));
+  if (const Hash128 hash = compute_file_hash(world.bytes); hash != request.definition.world_hash)
+    request.world_file_hash = hash;
+  client.submit_run(request, world.bytes);
 
   Clock::time_point progress_time = Clock::now();
   const auto record_progress = [&](Tick copied_tick_count, Tick tick_count) {

@@ -1,5 +1,6 @@
 #include "simulation/simulator/promise_checker.h"
 
+#include "base/stream_hasher.h"
 #include "protocol/node/store/lifecycle_file.h"
 #include "protocol/node/store/manifest_files.h"
 #include "storage/density.h"
@@ -171,14 +172,15 @@ void PromiseChecker::check_inputs(RunId run, const std::vector<std::pair<std::st
   const ReferenceRun& reference = get_reference(run);
   const std::map<std::string, Hash128> hashes = {
       {"world file", reference.get_definition().world_hash},
-      {"catalog", hash_bytes(reference.get_world()->get_catalog_bytes())}};
+      {"catalog", compute_file_hash(reference.get_world()->get_catalog_bytes())}};
   std::map<std::string, Hosts> hosts = {{"manifest", {}}, {"world file", {}}, {"catalog", {}}};
   for (const auto& [host, disk] : disks) {
     for (const std::string& node : disk->list_directory("/nodes")) {
       if (read_manifest(*disk, "/nodes/" + node, run)) hosts["manifest"].insert(host);
       for (const auto& [name, hash] : hashes) {
         const std::filesystem::path path = get_cached_world_path(get_input_directory("/nodes/" + node), hash);
-        if (disk->has_path(path) && hash_bytes(disk->read_file(path)) == hash) hosts[name].insert(host);
+        if (disk->has_path(path) && compute_file_hash(disk->read_file(path)) == hash)
+          hosts[name].insert(host);
       }
     }
   }

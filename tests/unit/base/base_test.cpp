@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/hash.h"
+#include "base/stream_hasher.h"
 #include "base/task_graph.h"
 #include "base/thread_pool.h"
 
@@ -17,6 +18,20 @@ TEST(Bytes, VarintsRoundTripAndTruncationThrows) {
   ByteReader reader(bytes);
   for (const uint64_t value : {0ULL, 127ULL, 128ULL, ~0ULL}) EXPECT_EQ(reader.read_varint(), value);
   EXPECT_THROW(reader.read_varint(), CorruptDataError);
+}
+
+TEST(Hash, AFileIsNamedByItsSha256AndAStoredOneAlsoByItsXxh3) {
+  const ByteSpan bytes = view_as_bytes(std::string_view("abc"));
+  // The example of FIPS 180-4.
+  EXPECT_EQ(format_hash(compute_file_hash(bytes)), "ba7816bf8f01cfea414140de5dae2223");
+  StreamHasher hasher;
+  hasher.add_bytes(bytes.first(1));
+  hasher.add_bytes(bytes.subspan(1));
+  EXPECT_EQ(hasher.get_hash(), compute_file_hash(bytes));
+  for (const Hash128& hash : {compute_file_hash(bytes), hash_bytes(bytes)}) {
+    EXPECT_TRUE(has_file_hash(bytes, hash));
+    EXPECT_FALSE(has_file_hash(bytes.first(2), hash));
+  }
 }
 
 TEST(Hash, SumCarriesAndTextRoundTrips) {

@@ -87,7 +87,7 @@ void RunSource::load_file(RunFile file, FileCache::FileHandler handler) {
   if (!spec_.world_source().empty() && spec_.world_source() != node_client_.get_own_address())
     sources.push_back(spec_.world_source());
   if (file == RunFile::kWorld) {
-    return files_.load_file(definition_.world_hash, std::move(sources), false,
+    return files_.load_file(parse_hash(get_entry().world_hash()), std::move(sources), false,
                             scheduler_.guard_callback(std::move(handler)));
   }
   if (get_entry().catalog_hash().empty()) return extract_catalog(std::move(handler));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/stream_hasher.h"
 #include "partition/planner.h"
 #include "validation/world_validation.h"
 
@@ -25,6 +26,10 @@ void validate_request(const RunRequest& request) {
   if (!options.is_uploaded) check_model_version(request.definition);
   if (options.is_uploaded && (request.fork || options.has_run_directory))
     throw InputError("is_uploaded is true for a fork, or with has_run_directory");
+  if (request.world_file_hash && request.definition.model_version == kModelVersion)
+    throw InputError(
+        "world_file_hash is only for a run of an earlier release; this run's world_hash must "
+        "be that of its world file");
   if (request.definition.last_tick == kNoTick) throw InputError("last_tick is {}, expected less", kNoTick);
   if (!std::isfinite(options.ticks_per_second) || options.ticks_per_second < 0) {
     throw InputError("ticks_per_second is {}, expected a number that is not negative",
@@ -137,7 +142,9 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
         callback(std::move(run_callback)),
         spec(make_spec(request, node_client.get_own_address(), environment.get_unix_time_us())),
         entry(make_run_entry(request.run, request.definition)),
-        deadline(environment.get_time() + kClusterTimeout) {}
+        deadline(environment.get_time() + kClusterTimeout) {
+    if (request.world_file_hash) entry.set_world_hash(format_hash(*request.world_file_hash));
+  }
 
   RunSubmitter& submitter;
   Environment& environment;
@@ -237,7 +244,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     if (const std::optional<int64_t> time_us = queue.get_sweeper().find_submit_unix_time_us(request.run))
       spec.set_submit_unix_time_us(*time_us);
     if (is_listed() && is_replicated()) return list_run();
-    submitter.files_.load_file(request.definition.world_hash, node_client.list_file_sources(), false,
+    submitter.files_.load_file(parse_hash(entry.world_hash()), node_client.list_file_sources(), false,
                                make_step([this](const FileCache::FileResult& file) { accept_world(file); }));
   }
 
@@ -247,7 +254,10 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     world = file.value;
     submitter.scheduler_.run_task(
         Executor::kSmallRead,
-        [file = world, is_computable = has_own_model(entry)] {
+        [file = world, is_computable = has_own_model(entry), is_renamed = request.world_file_hash.has_value(),
+         hash = request.definition.world_hash] {
+          if (is_renamed && !has_file_hash(file->bytes, hash))
+            throw InputError("it does not have the definition's world_hash {}", format_hash(hash));
           WorldFile(file->bytes, file).verify_checksum();
           if (is_computable) validate_world(*view_world(file));
           return true;

@@ -18,12 +18,12 @@ fs::path get_manifest_path(const fs::path& directory, RunId run) {
 }
 
 /// It reads the file, because a truncation or an I/O error under a mapping would end the process.
-Hash128 hash_file(ReadFile& file, uint64_t size) {
+bool verify_file_hash(ReadFile& file, uint64_t size, const Hash128& hash) {
   constexpr uint64_t kChunkSize = 1 << 20;
   StreamHasher hasher;
   for (uint64_t offset = 0; offset < size; offset += kChunkSize)
     hasher.add_bytes(file.read_range(offset, std::min(kChunkSize, size - offset)));
-  return hasher.get_hash();
+  return hasher.has_hash(hash);
 }
 
 }  // namespace
@@ -75,7 +75,7 @@ bool ManifestFiles::has_file(const Hash128& hash, bool is_scrub) {
                                           file_system_.has_readable_file(path, verified_paths_.at(path)))
     return true;
   const uint64_t size = file_system_.get_file_size(path);
-  const bool is_intact = hash_file(*file_system_.open_file(path), size) == hash;
+  const bool is_intact = verify_file_hash(*file_system_.open_file(path), size, hash);
   if (is_intact) file_system_.sync_file(path);
   const std::lock_guard lock(mutex_);
   verified_paths_.erase(path);
