@@ -40,7 +40,7 @@ The other reports were the tools' own. The first is fixed, and the others remain
 
 - 340 random districts with two hazards, closures, moved starts and contraflow were forked on 2 to 5 nodes, without faults. Digests, reports and series equalled the whole run's, and the persons added up in every second.
 - 237 copies of census, zone and hazard files, as spreadsheets and editors save them, gave the original's result, the intended change or an error. None was misread.
-- The commands of the [guide](../docs/districts.md), except `study`, gave its figures. On two zones of Porto Alegre, the persons equalled a separate sum over the census.
+- The commands of the `docs/districts.md` of commit d0949bd0, except `study`, gave its figures. On two zones of Porto Alegre, the persons equalled a separate sum over the census.
 - Not covered: partitions, steal time, and a late solver, since no node logged a missing slice. Only the simulator tests the last two.
 
 ## Changed tests

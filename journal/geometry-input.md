@@ -37,39 +37,6 @@ for info in database.query_crs_info("EPSG", ["PROJECTED_CRS", "COMPOUND_CRS"], a
         print(info.code)
 ```
 
-## Projections without a code
-
-A shapefile's `.prj` has no EPSG code. One in Gauss-Krüger zone 3 was accepted beside a `crs` of zone 4, or of another datum, which shifts it by up to some hundred metres.
-
-| Option | Verdict |
-| --- | --- |
-| Refuse each such file if anything else declares a system | It refuses every shapefile in a national grid |
-| A table of ESRI's names | Programs name one system differently, and a name does not show an edited parameter |
-| A fingerprint of 16 bits of the datum's name and the parameters' values, by code | **Chosen.** A wrong system passes once in 65,535 times. A renamed datum is refused, with the command that converts the file |
-
-A GeoTIFF with a user-defined projection gets no fingerprint, so it agrees only with others of its kind. This program prints `projection_fingerprints.h`, with GDAL 3.6:
-
-```python
-import re
-from osgeo import osr
-
-osr.UseExceptions()
-ranges = re.findall(r"\{(\d+),(\d+)\}", open("src/scenario/metric_crs_codes.h").read())
-for code in sorted({code for first, last in ranges for code in range(int(first), int(last) + 1)}):
-    crs = osr.SpatialReference()
-    try:
-        crs.ImportFromEPSG(code)
-        text = crs.ExportToWkt(["FORMAT=WKT1_ESRI"]).lower().split("vert")[0]
-        datum = re.search(r'datum\["(?:d_)?([^"]*)"', text)[1]
-    except (RuntimeError, TypeError):
-        continue
-    values = {f"{float(value):.8g}" for value in re.findall(r'parameter\["[^"]*",([^]]*)\]', text)}
-    fingerprint = 2166136261
-    for byte in " ".join([re.sub("[^a-z0-9]", "", datum), *sorted(values - {"0", "-0", "1"})]).encode():
-        fingerprint = (fingerprint ^ byte) * 16777619 % 2**32
-    print(f"0x{code:04x}{fingerprint % 65535 + 1:04x}")
-```
-
 ## Refusing early
 
 Vertices were counted as each area was repaired. They are now counted by a scan of the text first, once for each file. CPU seconds

@@ -27,7 +27,7 @@ persons. The agents' figures stay in `study.json`.
 
 ## The cost of a real district
 
-One run of [the plan for Porto Alegre](../docs/porto-alegre.md) takes 1,018 CPU seconds, and one of its cars alone about 110. So the 40,000 pedestrians, and their crossings with the cars, are
+One run of `docs/porto-alegre.md` of commit d0949bd0 takes 1,018 CPU seconds, and one of its cars alone about 110. So the 40,000 pedestrians, and their crossings with the cars, are
 nine tenths of the cost. A profile of 12 s at the peak (38,000 agents) is flat: `append_sweeps` has 6.9%, `classify_movers` 4.6%, `Crossings::load_vehicles` 3.6% and `build_grid` 3.5%.
 The median pedestrian of the west leaves the zones at 2,422 s but reaches an exit at 3,686 s, so much of that time is spent in the import's margin, which only the cars' queues need.
 Exits for pedestrians at the zones' border should save a large part of it; that has not been tried.
