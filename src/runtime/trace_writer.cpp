@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstdlib>
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <numeric>
 #include <thread>
@@ -41,7 +43,10 @@ void record_processor_times(pthread_t loop_thread) {
 
 }  // namespace
 
-void start_trace_writer(const std::filesystem::path& directory) {
+void start_trace_writer() {
+  const char* const value = std::getenv("THRONG_TRACE_DIR");
+  if (value == nullptr || *value == 0) return;
+  const std::filesystem::path directory = value;
   std::filesystem::create_directories(directory);
   const std::filesystem::path path = directory / fmt::format("{:016x}.trace", generate_run_id());
   std::ofstream file(path, std::ios::binary);

@@ -9,6 +9,7 @@
 #include "runtime/http/http_server.h"
 #include "runtime/local/count_storing_metadata_store.h"
 #include "runtime/process_environment.h"
+#include "runtime/trace_writer.h"
 
 namespace throng {
 namespace {
@@ -27,6 +28,7 @@ struct CoordinatorArguments {
 void run_coordinator(const CoordinatorArguments& arguments) {
   const std::optional<Credentials> credentials =
       start_daemon(arguments.daemon, !arguments.member.cluster_id.empty());
+  start_trace_writer();
   const Endpoint http_endpoint = parse_endpoint(arguments.http_address);
   if (http_endpoint.port == 0)
     throw InputError("--http {} needs a port other than 0", arguments.http_address);

@@ -9,7 +9,6 @@
 
 #include "cli/number_options.h"
 #include "runtime/local/local_cluster.h"
-#include "runtime/trace_writer.h"
 
 namespace throng {
 namespace {
@@ -65,8 +64,6 @@ std::optional<Credentials> start_daemon(const DaemonOptions& options, bool watch
       options.lock_path.empty() ? options.data_directory + "/lock" : options.lock_path;
   acquire_lock_file(lock_path, kLockTimeout).release();
   if (watches_lock) watch_lock_file(lock_path, ::getpid());
-  if (const char* directory = std::getenv("THRONG_TRACE_DIR"); directory != nullptr && *directory != 0)
-    start_trace_writer(directory);
   return credentials;
 }
 

@@ -11,6 +11,7 @@
 #include "protocol/node.h"
 #include "protocol/node/store/manifest_files.h"
 #include "runtime/process_environment.h"
+#include "runtime/trace_writer.h"
 
 namespace throng {
 namespace {
@@ -47,6 +48,7 @@ void run_node(const NodeArguments& arguments) {
   for (Address& address : config.coordinators) address = format_endpoint(parse_endpoint(address));
   const std::optional<Credentials> credentials =
       start_daemon(arguments.daemon, !arguments.member.cluster_id.empty());
+  start_trace_writer();
   ProcessEnvironment environment(parse_endpoint(arguments.member.listen_address), credentials,
                                  arguments.thread_count, arguments.member.get_reserved_disk_bytes(),
                                  arguments.member.cluster_id);
