@@ -1,18 +1,13 @@
 """A local cluster whose etcd is recovered, restored or replaced while its nodes keep their data."""
 
-import contextlib
-import fcntl
 import json
-import os
 import shutil
-import signal
-import struct
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from throng_cli import Json, LocalCluster, make_command, run_throng, start_cluster, wait_until
+from throng_cli import Json, LocalCluster, run_throng, start_cluster, wait_until
 
 SIZE_OPTIONS = ["--nodes", 3, "--threads", 1]
 
@@ -29,14 +24,6 @@ def wait_for_confirmed_status(cluster: LocalCluster) -> Json:
         return status if status.get("is_confirmed") else None
 
     return wait_until(fetch_status)
-
-
-def find_lock_holder(path: Path) -> int | None:
-    flock_format = "hhqqi4x"
-    with open(path, "rb") as file:
-        query = struct.pack(flock_format, fcntl.F_WRLCK, 0, 0, 0, 0)
-        lock_type, *_, pid = struct.unpack(flock_format, fcntl.fcntl(file, fcntl.F_GETLK, query))
-    return None if lock_type == fcntl.F_UNLCK else int(pid)
 
 
 def wait_for_identities(cluster: LocalCluster) -> None:
@@ -84,22 +71,18 @@ def test_a_backup_of_a_running_cluster_continues(
         assert run_throng("digest", run) == reference_digests
 
 
-def test_a_start_waits_for_an_etcd_member_that_joins_late(own_cluster: LocalCluster, scenario: Path) -> None:
-    late_member = own_cluster.list_processes("etcd")[2]
-    own_cluster.kill_processes([late_member])
+def test_a_start_waits_for_an_etcd_member_that_joins_late(
+    own_cluster: LocalCluster, scenario: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    own_cluster.kill_processes(own_cluster.list_processes("etcd")[2:])
     shutil.rmtree(own_cluster.directory / "etcd/2")
-    with subprocess.Popen(make_command("cluster", "up", "--dir", own_cluster.directory)) as start:
-        # The member takes its lock before it registers a new ID.
-        lock_path = own_cluster.directory / "locks/etcd-2"
-        pid = wait_until(lambda: find_lock_holder(lock_path))
-        os.kill(pid, signal.SIGSTOP)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            start.wait(timeout=5)
-        if start.returncode is None:
-            os.kill(pid, signal.SIGCONT)
-    assert start.returncode == 0
+    wrapper, marker = tmp_path / "etcd", tmp_path / "started"
+    wrapper.write_text(f'#!/bin/sh\nsleep 2\ntouch {marker}\nexec {shutil.which("etcd")} "$@"\n')
+    wrapper.chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    run_throng("cluster", "up", "--dir", own_cluster.directory)
+    assert marker.exists()
     own_cluster.kill_processes(own_cluster.list_processes("etcd")[:1])
-    os.kill(pid, signal.SIGCONT)
     own_cluster.wait_for_end(own_cluster.submit_run(scenario, "--ticks", 2))
 
 

@@ -131,6 +131,7 @@ def test_a_download_waits_for_unreachable_ticks(cluster, scenario, reference_run
     command = make_command("cluster", "download", run, "--output", tmp_path / "download")
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as download:
         assert "waiting up to 120 s" in download.stderr.readline()
+        wait_until(lambda: all(node["pid"] for node in cluster.list_processes("node")))
         nodes = cluster.list_processes("node")
         cluster.kill_processes(nodes)
         for path in paths:
