@@ -43,7 +43,7 @@ def check_directory_run(run: object, release_directory: Path) -> None:
 
 
 def check_all_runs(cluster: LocalCluster, release_directory: Path) -> None:
-    check_cluster(cluster, release_directory)
+    check_cluster(cluster, release_directory, is_fork_thinned=True)
     check_directory_run(
         f"{cluster.url}/runs/{read_run_ids(release_directory)['uploaded']}", release_directory
     )

@@ -38,13 +38,15 @@ def read_run_ids(release_directory: Path) -> dict[str, str]:
     return run_ids
 
 
-def check_run(cluster: LocalCluster, release_directory: Path, name: str) -> None:
+def check_run(
+    cluster: LocalCluster, release_directory: Path, name: str, is_fork_thinned: bool = False
+) -> None:
     run = f"{cluster.url}/runs/{read_run_ids(release_directory)[name]}"
     assert run_throng("digest", run) == (release_directory / f"expected/{name}-digest.csv").read_text()
     assert cluster.get_run_status(run)["state"] == RUN_STATES[name]
     for path in release_directory.glob(f"expected/{name}-tick-*.csv"):
         assert run_throng("read", run, "--tick", path.stem.rpartition("-")[2]) == path.read_text()
-    if name == "thinned":
+    if name == "thinned" or (is_fork_thinned and name == "fork-of-thinned"):
         refusal = call_throng("read", run, "--tick", 33)
         assert refusal.returncode == EXIT_BAD_INPUT
         assert "cannot be recomputed, because the run has model version" in refusal.stderr
@@ -54,12 +56,12 @@ def check_run(cluster: LocalCluster, release_directory: Path, name: str) -> None
         (release_directory / "all.csv").unlink()
 
 
-def check_cluster(cluster: LocalCluster, release_directory: Path) -> None:
+def check_cluster(cluster: LocalCluster, release_directory: Path, is_fork_thinned: bool = False) -> None:
     run_ids = read_run_ids(release_directory)
     listed_ids = [run["run"] for run in cluster.get_status()["runs"]]
     assert listed_ids[: len(RUN_STATES)] == [run_ids[name] for name in RUN_STATES]
     for name in RUN_STATES:
-        check_run(cluster, release_directory, name)
+        check_run(cluster, release_directory, name, is_fork_thinned)
     for name in DELETED_RUNS:
         assert call_throng("digest", f"{cluster.url}/runs/{run_ids[name]}").returncode == EXIT_BAD_INPUT
     run_throng("cluster", "collect", "--cluster", cluster.url)
