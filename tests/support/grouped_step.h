@@ -7,6 +7,7 @@
 
 #include "support/crowd_simulation.h"
 #include "support/entity_order.h"
+#include "support/sum_difference.h"
 
 namespace throng {
 
@@ -24,6 +25,7 @@ inline void check_grouped_step(const CrowdSimulation& simulation, int32_t group_
   StepWorkspace workspace;
   StepOutput output;
   StepTally tally;
+  KeyedSums sums;
   std::vector<Entity> stepped;
   for (const auto& [key, owned] : groups) {
     std::vector<Entity> halo;
@@ -38,9 +40,11 @@ inline void check_grouped_step(const CrowdSimulation& simulation, int32_t group_
                                          halo, workspace, output);
     append_stepped_entities(output, stepped);
     tally += output.tally;
+    sums += output.congestion_sums;
   }
   ASSERT_TRUE(sort_by_id(stepped) == sort_by_id(simulation.get_entities()));
   ASSERT_TRUE(tally == simulation.get_output().tally);
+  ASSERT_EQ(describe_sum_difference(sums, simulation.get_output().congestion_sums), "");
 }
 
 }  // namespace throng

@@ -11,6 +11,7 @@
 
 #include "support/crowd_simulation.h"
 #include "support/entity_order.h"
+#include "support/sum_difference.h"
 #include "world/driving_parameters.h"
 
 // The test of the reach (docs/architecture.md#the-test-of-the-reach). It steps a box for a round of several
@@ -46,11 +47,15 @@ class HaloRound {
                           StepWorkspace& workspace) {
     --remaining_tick_count_;
     std::vector<Entity> stepped;
+    KeyedSums sums;
+    std::vector<EntityId> owned_ids;
     const auto step_entities = [&](std::span<const Entity> owned, std::span<const Entity> halo) {
       StepOutput output;
       reference.get_model().step_entities(reference.get_tick() - 1, reference.get_previous_table(), owned,
                                           halo, workspace, output);
       append_stepped_entities(output, stepped);
+      sums += output.congestion_sums;
+      std::ranges::transform(owned, std::back_inserter(owned_ids), &Entity::id);
     };
     const Box3 stepped_box = get_known_box().get_grown(ranges_.reach.max_displacement_mm);
     if (const std::vector<Entity> owned = select_entities(entities_, stepped_box, false); !owned.empty())
@@ -68,7 +73,9 @@ class HaloRound {
     }
     entities_ = sort_by_id(std::move(stepped));
     compared_state_count_ += entities_.size();
-    return describe_difference(expected);
+    std::string difference = describe_difference(expected);
+    if (!difference.empty() || !is_congestion_sample_due(reference.get_tick() - 1)) return difference;
+    return describe_sum_difference(sums, compute_expected_sums(reference, std::move(owned_ids), workspace));
   }
 
   size_t get_compared_state_count() const { return compared_state_count_; }
@@ -85,6 +92,23 @@ class HaloRound {
       return is_traffic(entity) == selects_traffic && box.contains(entity.position);
     });
     return selected;
+  }
+
+  /// The congestion sums of the entities `owned_ids` in the last step of `reference`, with all others as
+  /// halo.
+  static KeyedSums compute_expected_sums(const CrowdSimulation& reference, std::vector<EntityId> owned_ids,
+                                         StepWorkspace& workspace) {
+    std::ranges::sort(owned_ids);
+    std::vector<Entity> owned;
+    std::vector<Entity> halo;
+    for (const Entity& entity : reference.get_previous_entities())
+      (std::ranges::binary_search(owned_ids, entity.id) ? owned : halo).push_back(entity);
+    StepOutput output;
+    if (!owned.empty()) {
+      reference.get_model().step_entities(reference.get_tick() - 1, reference.get_previous_table(), owned,
+                                          halo, workspace, output);
+    }
+    return output.congestion_sums;
   }
 
   static std::string describe_entity(const Entity& entity) {

@@ -7,7 +7,8 @@
 #include "model/core/subsystem_id.h"
 
 // The key of a sum is a lane. Its high half is the queue, and its low half the flow, in the units of
-// LaneQueue. With kBlockedKeyBit, the sum is 1 plus the lane for which the head waits.
+// LaneQueue. With kBlockedKeyBit, the low half is 1 plus the lane for which the head waits, and the high half
+// is the same for the vehicle at its entry; each is 0 without such a vehicle.
 // The bytes are varints: the number of blocked lanes, the increase of the index of each, and then for each
 // queue the increase of its lane's index, its size and its flow.
 
@@ -60,10 +61,12 @@ void append_averaged_queues(const RoadNetwork& network, std::span<const KeyedSum
   }
 }
 
-/// The lanes on the cycles of the graph that has one edge for each of `sums`; ascending.
+/// The lanes with a blocked head on the cycles of the graph that has one edge for each of `sums`; ascending.
 std::vector<uint32_t> list_lanes_on_cycles(std::span<const KeyedSums::Entry> sums) {
+  const auto get_head_term = [&](size_t index) { return static_cast<uint32_t>(sums[index].sum); };
   const auto find_successor = [&](size_t index) {
-    const uint64_t key = kBlockedKeyBit | (sums[index].sum - 1);
+    const uint64_t term = get_head_term(index) != 0 ? get_head_term(index) : sums[index].sum >> 32;
+    const uint64_t key = kBlockedKeyBit | (term - 1);
     const auto found = std::ranges::lower_bound(sums, key, {}, &KeyedSums::Entry::key);
     return found != sums.end() && found->key == key ? static_cast<size_t>(found - sums.begin()) : sums.size();
   };
@@ -77,7 +80,7 @@ std::vector<uint32_t> list_lanes_on_cycles(std::span<const KeyedSums::Entry> sum
     if (index == sums.size() || walk_starts[index] != start) continue;
     const size_t first = index;
     do {
-      lanes.push_back(static_cast<uint32_t>(sums[index].key));
+      if (get_head_term(index) != 0) lanes.push_back(static_cast<uint32_t>(sums[index].key));
       index = find_successor(index);
     } while (index != first);
   }
@@ -131,6 +134,11 @@ void add_birth_queue_term(uint32_t lane, uint32_t count, KeyedSums& sums) {
 
 void add_blocked_term(uint32_t lane, uint32_t target_lane, KeyedSums& sums) {
   sums.add_term(make_congestion_key(SubsystemId::kVehicles, kBlockedKeyBit | lane), target_lane + 1);
+}
+
+void add_blocked_entry_term(uint32_t lane, uint32_t target_lane, KeyedSums& sums) {
+  sums.add_term(make_congestion_key(SubsystemId::kVehicles, kBlockedKeyBit | lane),
+                uint64_t{target_lane + 1} << 32);
 }
 
 Bytes encode_road_queues(const RoadNetwork& network, uint32_t index, std::span<const KeyedSums::Entry> sums,

@@ -28,6 +28,11 @@ void add_birth_queue_term(uint32_t lane, uint32_t count, KeyedSums& sums);
 /// lane has at most one such term.
 void add_blocked_term(uint32_t lane, uint32_t target_lane, KeyedSums& sums);
 
+/// Records that the first vehicle before the empty start of `lane` has a grant for it, and stands until the
+/// vehicles of `target_lane` move. A lane has at most one such term, and one of add_blocked_term overrides
+/// it.
+void add_blocked_entry_term(uint32_t lane, uint32_t target_lane, KeyedSums& sums);
+
 /// The section of table `index`, from the sums of the whole world, sorted by key, and the section of the
 /// table before. It is empty without queues. Throws CorruptDataError.
 Bytes encode_road_queues(const RoadNetwork& network, uint32_t index, std::span<const KeyedSums::Entry> sums,

@@ -230,15 +230,26 @@ void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertio
 }
 
 void sample_blocked_lanes(const Traffic& traffic, std::span<const DrivingLimits> limits, KeyedSums& sums) {
-  uint32_t previous_lane = kNoIndex;
+  const LaneEntry* previous = nullptr;
   for (const LaneEntry& entry : traffic.lanes.get_entries()) {
-    if (std::exchange(previous_lane, entry.lane) == entry.lane || entry.vehicle->owned_index == kNoIndex ||
+    const LaneEntry* leader = previous != nullptr && previous->lane == entry.lane ? previous : nullptr;
+    previous = &entry;
+    if (entry.vehicle->owned_index == kNoIndex ||
         entry.vehicle->count_standing_seconds(traffic.get_second()) < kMinBlockedSeconds) {
       continue;
     }
+    // The index omits vehicles beyond the range. So only a vehicle near the end of a lane can test whether it
+    // is the head, and one before the lane can test only the part that the junction reads.
+    const int32_t length_mm = traffic.network.lanes[entry.lane].length_mm;
+    const bool is_head =
+        leader == nullptr && (entry.has_grant() || length_mm - entry.front_mm <= kStandstillGapMm);
+    const bool is_first_at_entry =
+        entry.offset_mm < 0 &&
+        (leader == nullptr || leader->offset_mm >= std::min(length_mm, kRoomHorizonMm));
+    if (!is_head && !is_first_at_entry) continue;
     const uint32_t lane =
         find_blocking_lane(traffic, *entry.vehicle, limits[traffic.get_index(*entry.vehicle)]);
-    if (lane != kNoIndex) add_blocked_term(entry.lane, lane, sums);
+    if (lane != kNoIndex) (is_head ? add_blocked_term : add_blocked_entry_term)(entry.lane, lane, sums);
   }
 }
 

@@ -21,8 +21,8 @@ bool can_skip_decision(const Traffic& traffic, const Vehicle& vehicle, const Dri
 void decide_driving_vehicle(const Traffic& traffic, const InsertionSet& insertions,
                             const DrivingLimits& limits, Vehicle& vehicle);
 
-/// Adds a term for each lane whose first vehicle is owned, and stands until the vehicles of another lane
-/// move. `limits` are those of follow_leaders.
+/// Adds a term for each owned vehicle that is the first at the end or at the entry of a lane, and stands
+/// until the vehicles of another lane move. `limits` are those of follow_leaders.
 void sample_blocked_lanes(const Traffic& traffic, std::span<const DrivingLimits> limits, KeyedSums& sums);
 
 }  // namespace throng

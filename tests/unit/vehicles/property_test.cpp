@@ -61,6 +61,10 @@ TEST(VehicleProperties, OverloadedRingsEmpty) {
   run_seeds(make_ring_scenario, 16, 41);
 }
 
+TEST(VehicleProperties, JammedLoopsOfLongStreetsEmpty) {
+  run_seeds(make_jammed_loop_scenario, 8, 397);
+}
+
 TEST(VehicleProperties, RotatedJunctionsOfEveryControlEmpty) {
   run_seeds(make_controlled_junction_scenario, 30, 97);
 }

@@ -107,6 +107,39 @@ std::string make_ring_scenario(uint32_t seed) {
   return text.format_scenario();
 }
 
+std::string make_jammed_loop_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  const double length = text.draw_number(250, 700);
+  const double height = text.draw_number(30, 120);
+  const Position entry = {-text.draw_number(60, 150), 0};
+  const Position side_end = {0, -150};
+  const std::string entry_road = text.add_road({entry, {0, 0}}, 1, text.draw_chance(0.5));
+  text.add_road({{0, 0}, side_end}, 1, true);
+  text.add_road({{0, 0}, {length, 0}}, text.draw_chance(0.2) ? 2 : 1, true, text.draw_number(8, 17));
+  text.add_road({{length, 0}, {length + 100, 0}}, 1, true);
+  const std::string return_road =
+      text.add_road({{length, 0}, {length, height}, {0, height}, {0, 0}}, 1, true, text.draw_number(2, 14));
+  if (text.draw_chance(0.5)) {
+    text.add_junction({0, 0}, fmt::format("control: signal, phases: [{{roads: [{}], duration: 60}}, "
+                                          "{{roads: [{}], duration: 10}}]",
+                                          entry_road, return_road));
+  }
+  const Position loop_end = {100, 0};
+  text.add_flow({length - 40, 0}, loop_end, 30, 10);
+  text.add_flow({length - 40, 0}, {length + 90, 0}, 5, 60);
+  text.add_flow({text.draw_number(20, length - 20), height}, side_end, 15, 60);
+  text.add_flow(entry, side_end, 20, 120);
+  text.add_flow(entry, {length / 2, height}, 15, 120);
+  const double max_y = -text.draw_number(8, 14);
+  const auto format_band = [&](double min_x, double max_x) {
+    return format_rectangle(min_x, max_y - 5, max_x, max_y);
+  };
+  return text.format_scenario(
+      fmt::format("levels: [{{id: ground, walkable: {}}}]\nexits: [{{id: exit, area: {}}}]\n"
+                  "sources: [{{id: walkers, area: {}, count: 180, end: 120}}]\n",
+                  format_band(-15, 10), format_band(9, 10), format_band(-15, -10)));
+}
+
 std::string make_tangle_scenario(uint32_t seed) {
   ScenarioText text(seed);
   const double extent = text.draw_number(60, 600);

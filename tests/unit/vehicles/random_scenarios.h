@@ -16,6 +16,10 @@ std::string make_grid_scenario(uint32_t seed);
 /// A one-way ring round a block, with overloaded entries and exits that lead to dead ends.
 std::string make_ring_scenario(uint32_t seed);
 
+/// An overloaded loop of one-way streets that are longer than any range. At its entry, vehicles wait behind
+/// those that turn into a side street with a crowded crosswalk.
+std::string make_jammed_loop_scenario(uint32_t seed);
+
 /// Winding roads with dense vertices, acute angles and crossings without a vertex, which close and reopen.
 std::string make_tangle_scenario(uint32_t seed);
 

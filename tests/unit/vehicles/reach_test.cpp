@@ -32,6 +32,10 @@ TEST(TrafficReach, HoldsOnTangledRoadsWithClosures) {
   expect_traffic_rounds_equal_reference(make_tangle_scenario, 6);
 }
 
+TEST(TrafficReach, HoldsOnJammedLoopsOfLongStreets) {
+  expect_traffic_rounds_equal_reference(make_jammed_loop_scenario, 4);
+}
+
 TEST(TrafficReach, HoldsAtCrosswalks) {
   expect_traffic_rounds_equal_reference(make_crossing_scenario, 2);
 }

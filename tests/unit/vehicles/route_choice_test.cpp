@@ -179,5 +179,14 @@ TEST(RoadQueues, OnlyTheLanesOnACycleOfWaitingHeadsAreBlocked) {
   EXPECT_THAT(encode_road_queues({}, 1, {}, bytes), testing::IsEmpty());
 }
 
+TEST(RoadQueues, ACycleLeadsThroughTheEntryOfALaneWithoutABlockedHead) {
+  KeyedSums sums;
+  for (const auto& [lane, target_lane] : {std::pair(1U, 2U), {3, 1}, {4, 5}, {5, 6}, {7, 4}})
+    add_blocked_term(lane, target_lane, sums);
+  add_blocked_entry_term(2, 3, sums);
+  add_blocked_entry_term(5, 7, sums);
+  EXPECT_THAT(RoadQueueSection(encode_first_section({}, sums)).blocked_lanes, testing::ElementsAre(1, 3));
+}
+
 }  // namespace
 }  // namespace throng

@@ -8,6 +8,7 @@
 #include "model/vehicle/crossing.h"
 #include "partition/domain.h"
 #include "support/compiled_world.h"
+#include "support/sum_difference.h"
 
 namespace throng {
 namespace {
@@ -133,6 +134,7 @@ void TrafficRun::advance_tick() {
 
 bool TrafficRun::is_isolation_check_due() const {
   if (isolation_period_ticks_ == kNoTick) return false;
+  if (is_congestion_sample_due(tick_)) return true;
   return tick_ % isolation_period_ticks_ < (is_decision_tick(tick_) ? Tick{kTicksPerDecision} : 1);
 }
 
@@ -236,6 +238,8 @@ void TrafficRun::check_step(const StepOutput& output) {
 void TrafficRun::check_isolated_steps(const StepOutput& output) {
   StepOutput isolated;
   std::vector<Entity> births;
+  StepTally tally;
+  KeyedSums sums;
   const auto domain = make_domain(model_);
   for (uint32_t index = 0; index < entities_.size(); ++index) {
     const Entity& entity = entities_[index];
@@ -258,7 +262,13 @@ void TrafficRun::check_isolated_steps(const StepOutput& output) {
                           (is_removed || isolated.next[0] == output.next[index]),
                       "the isolated step differs", tick_, output.next[index], isolated.next[0]);
     births.insert(births.end(), isolated.births.begin(), isolated.births.end());
+    tally += isolated.tally;
+    sums += isolated.congestion_sums;
   }
+  THRONG_CHECK(tally == output.tally);
+  if (const std::string difference = describe_sum_difference(sums, output.congestion_sums);
+      !difference.empty())
+    throw std::logic_error(fmt::format("tick {}: in the isolated steps, {}", tick_, difference));
   THRONG_CHECK(std::ranges::is_permutation(births, output.births));
 }
 

@@ -39,8 +39,8 @@ class TrafficRun {
 
   explicit TrafficRun(const std::string& yaml);
 
-  /// Also steps each entity alone, with only what it may read, and compares the results: every
-  /// `period_ticks`, and at the decision after each of those ticks.
+  /// Also steps each entity alone, with only what it may read, and compares the states, tallies and
+  /// congestion sums: every `period_ticks`, at the decision after each of those ticks, and at each sample.
   void enable_isolation_check(Tick period_ticks) { isolation_period_ticks_ = period_ticks; }
 
   void advance_tick();
