@@ -1,6 +1,7 @@
 #include "model/model.h"
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "entity/simd_target.h"
@@ -25,6 +26,11 @@ std::unique_ptr<const RunRules> make_run_rules(std::shared_ptr<const World> worl
   return rules;
 }
 
+uint64_t allocate_model_id() {
+  static std::atomic<uint64_t> last_id = 0;
+  return ++last_id;
+}
+
 bool is_event_due(const RunDefinition& definition, Tick tick) {
   return !definition.events.empty() && definition.events.back().tick >= tick;
 }
@@ -32,7 +38,8 @@ bool is_event_due(const RunDefinition& definition, Tick tick) {
 }  // namespace
 
 Model::Model(std::shared_ptr<const World> world, RunDefinition definition)
-    : rules_(make_run_rules(std::move(world), std::move(definition))),
+    : id_(allocate_model_id()),
+      rules_(make_run_rules(std::move(world), std::move(definition))),
       stall_rule_(std::make_unique<const StallRule>(*rules_)) {
   apply_simd_environment();
   ThreadPool pool(1);
@@ -80,9 +87,11 @@ void Model::step_entities(Tick tick, const CongestionTable& table, std::span<con
   output.candidate_count = 0;
   output.counts = {};
 
+  workspace.begin_step(id_);
   const StepCall call = {*rules_, tick, table, owned, halo, workspace, output};
   for (const auto& subsystem : rules_->subsystems) subsystem->prepare_step(call);
   for (const auto& subsystem : rules_->subsystems) subsystem->step_entities(call);
+  workspace.finish_step();
 
   std::ranges::sort(output.removed_indices);
   output.congestion_sums.combine_terms();

@@ -77,6 +77,8 @@ class Model {
   bool is_finished(Tick tick, const StepTally& tally, const std::optional<ProgressMark>& progress = {}) const;
 
  private:
+  /// Positive, and unique in the process.
+  uint64_t id_;
   std::unique_ptr<const RunRules> rules_;
   std::unique_ptr<const StallRule> stall_rule_;
   CongestionTablePointer initial_table_;

@@ -349,7 +349,9 @@ class BackwardSearch {
 /// With `is_direct`, it follows only nearly straight routes, and fails unless they reach the whole patch.
 std::optional<std::vector<PortRoute>> search_passage(const RouteQuery& query, uint32_t patch,
                                                      bool is_direct) {
-  thread_local SearchLabels labels;
+  // Only reset labels return to the thread, so an exception leaves no costs for the next search.
+  thread_local SearchLabels idle_labels;
+  SearchLabels labels = std::exchange(idle_labels, {});
   const RouteGraph& graph = query.graph;
   BackwardSearch search(query, labels, false);
   for (const uint32_t anchor : graph.get_passage_anchors(query.destination.index))
@@ -391,6 +393,7 @@ std::optional<std::vector<PortRoute>> search_passage(const RouteQuery& query, ui
   std::vector<PortRoute> routes = field.list_port_routes(patch);
   std::ranges::replace_if(routes, [&](const PortRoute& route) { return route.cost > limit; }, PortRoute{});
   search.reset_labels();
+  idle_labels = std::move(labels);
   return is_covered ? std::optional(std::move(routes)) : std::nullopt;
 }
 

@@ -178,8 +178,9 @@ HWY_EXPORT(partition_on_target);
 
 void PositionColumns::reserve_rows(size_t added_count) {
   const size_t capacity = row_count + added_count + kMaxLaneCount;
-  if (x.size() >= capacity) return;
-  for (std::vector<int32_t>* const column : {&x, &y, &z, &indices}) column->resize(capacity);
+  for (std::vector<int32_t>* const column : {&x, &y, &z, &indices}) {
+    if (column->size() < capacity) column->resize(capacity);
+  }
 }
 
 void select_positions(std::span<const Entity> entities, size_t begin, size_t end, const SelectionRule& rule,
@@ -204,9 +205,9 @@ void split_positions(const PositionColumns& input, std::span<const Box3> boxes,
                      std::span<const Box3> inner_boxes, PositionSplit& output) {
   output.inner_indices = output.outer_indices = {};
   if (boxes.empty()) return;
-  if (const size_t capacity = input.row_count + kMaxLaneCount; output.inner_storage.size() < capacity) {
-    output.inner_storage.resize(capacity);
-    output.outer_storage.resize(capacity);
+  const size_t capacity = input.row_count + kMaxLaneCount;
+  for (AlignedVector<int32_t>* const storage : {&output.inner_storage, &output.outer_storage}) {
+    if (storage->size() < capacity) storage->resize(capacity);
   }
   HWY_DYNAMIC_DISPATCH(split_on_target)(input, boxes, inner_boxes, output);
 }

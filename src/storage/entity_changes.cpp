@@ -185,6 +185,8 @@ HWY_EXPORT(find_target_changes);
 
 void find_changes(std::span<const Entity> previous, std::span<const Entity> next,
                   std::span<const uint32_t> departed_indices, EntityChanges& changes) {
+  // An exception may have kept the previous patches from being flushed.
+  for (SparseColumn& column : changes.patches) column.clear_values();
   HWY_DYNAMIC_DISPATCH(find_target_changes)(previous, next, departed_indices, changes);
 }
 

@@ -14,7 +14,7 @@ struct EntityChanges {
   /// These two are valid until the next call of find_changes.
   ByteSpan bitmap;
   ByteSpan velocity_changes;
-  /// By field; empty before each call.
+  /// By field.
   std::array<SparseColumn, kEntityFields.size()> patches;
 
   Bytes bitmap_buffer;

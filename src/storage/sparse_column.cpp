@@ -60,8 +60,7 @@ void read_index_list(ByteReader& reader, size_t limit, std::vector<uint32_t>& in
 void SparseColumn::flush_values(Bytes& output) {
   append_index_list(indices, output);
   if (!values.empty()) append_varint_block(values.size(), [&](size_t row) { return values[row]; }, output);
-  indices.clear();
-  values.clear();
+  clear_values();
 }
 
 void SparseColumn::read_values(ByteReader& reader, size_t limit) {

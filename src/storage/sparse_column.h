@@ -26,6 +26,11 @@ struct SparseColumn {
     values.push_back(value);
   }
 
+  void clear_values() {
+    indices.clear();
+    values.clear();
+  }
+
   /// Appends the encoding, and empties the column.
   void flush_values(Bytes& output);
 

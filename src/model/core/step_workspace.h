@@ -12,6 +12,16 @@ namespace throng {
 /// Scratch memory that one thread reuses between steps. It never affects results.
 class StepWorkspace {
  public:
+  /// Discards the buffers if the last step was of another model, whose world they point into, or ended with
+  /// an exception. `model_id` is positive.
+  void begin_step(uint64_t model_id) {
+    if (is_step_unfinished_ || (model_id_ != 0 && model_id_ != model_id)) *this = {};
+    model_id_ = model_id;
+    is_step_unfinished_ = true;
+  }
+
+  void finish_step() { is_step_unfinished_ = false; }
+
   /// The buffers of the subsystem `Type`, which the first call creates.
   template <typename Type>
   typename Type::Buffers& get_buffers() {
@@ -32,6 +42,9 @@ class StepWorkspace {
 
  private:
   BySubsystem<std::shared_ptr<void>> buffers_;
+  /// Of the last step; 0 before the first.
+  uint64_t model_id_ = 0;
+  bool is_step_unfinished_ = false;
 };
 
 }  // namespace throng
