@@ -23,6 +23,8 @@ constexpr size_t kMinCachedWorldSize = 4 << 20;
 constexpr uint64_t kMaxWorldCacheSize = uint64_t{2} << 30;
 /// An entry is written only if the disk has room for this many of its size, so that it takes no run's space.
 constexpr uint64_t kMinAvailableEntryCount = 20;
+/// The directory may also hold the user's files, and only those with this extension are entries.
+constexpr std::string_view kEntryExtension = ".throng-cache";
 
 struct EntryTrailer {
   uint64_t world_size = 0;
@@ -60,8 +62,9 @@ std::string describe_compiler_build() {
 
 /// The path is part of the warnings, and its stem is the default name of the scenario.
 std::string compute_entry_name(const Scenario& scenario) {
-  return format_hash(hash_bytes(view_as_bytes(fmt::format(
-      "{}\n{}\n{}", describe_compiler_build(), format_hash(scenario.input_hash), scenario.path.string()))));
+  const std::string key = fmt::format("{}\n{}\n{}", describe_compiler_build(),
+                                      format_hash(scenario.input_hash), scenario.path.string());
+  return format_hash(hash_bytes(view_as_bytes(key))).append(kEntryExtension);
 }
 
 /// Throws CorruptDataError or std::system_error.
@@ -83,11 +86,12 @@ std::shared_ptr<const World> read_cache_entry(const fs::path& path, std::vector<
   return make_world(std::move(bytes));
 }
 
-/// Removes the least recently used files, other than the newest.
+/// Removes the least recently used entries, other than the newest.
 void trim_world_cache(const fs::path& directory) {
   std::multimap<fs::file_time_type, fs::path, std::greater<>> paths;
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-    if (entry.is_regular_file()) paths.emplace(entry.last_write_time(), entry.path());
+    if (entry.path().extension() == kEntryExtension && entry.is_regular_file())
+      paths.emplace(entry.last_write_time(), entry.path());
   }
   uint64_t total_size = 0;
   for (const auto& [time, path] : paths) {

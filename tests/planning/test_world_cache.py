@@ -1,6 +1,7 @@
 """The cache of compiled worlds never changes a result."""
 
 import json
+import os
 
 import pytest
 from throng_cli import call_throng
@@ -59,6 +60,24 @@ def test_an_entry_is_reused_until_it_is_damaged_or_an_input_changes(scenario):
     (scenario.parent / "exit.wkt").write_text(f"POLYGON ({format_square(1, 0, 1)})")
     assert compile_world(scenario, "changed") != expected
     assert len(list_entries(scenario)) == 2
+
+
+def test_only_entries_are_evicted(scenario):
+    compile_world(scenario, "first")
+    [entry] = list_entries(scenario)
+    user_files = [entry.with_name(name) for name in ("map.osm.pbf", "0" * 32)]
+    for path in [entry, *user_files]:
+        path.touch()
+        # A sparse file that exceeds the size of the cache.
+        os.truncate(path, 3 << 30)
+        os.utime(path, (0, 0))
+
+    (scenario.parent / "exit.wkt").write_text(f"POLYGON ({format_square(1, 0, 1)})")
+    compile_world(scenario, "changed")
+    assert [path.exists() for path in [entry, *user_files]] == [False, True, True]
+    assert len(list_entries(scenario)) == 3
+    for path in user_files:
+        path.unlink()
 
 
 def test_an_unusable_cache_directory_costs_only_time(scenario):
