@@ -182,7 +182,9 @@ class ExitChooser {
   }
 
   /// The dead ends on the outline of the map. Those of main roads count also if paths lie further out.
+  /// Within true bounds, the outline is a coast or the edge of a town, and has none.
   std::unordered_set<int64_t> find_outline_nodes() const {
+    if (!lacks_true_bounds()) return {};
     std::vector<PointLine> features;
     std::vector<PointLine> streets;
     for (const OsmArea& area : map_.areas) {
@@ -192,14 +194,12 @@ class ExitChooser {
       features.emplace_back(way.points);
       if (way.properties.rank >= 2) streets.emplace_back(way.points);
     }
-    const bool is_unbounded = lacks_true_bounds();
     std::vector<WayPoint> ends;
     std::vector<WayPoint> main_ends;
     for (const WayPoint& entry : way_points_) {
       if (!may_be_cut(entry)) continue;
-      const bool is_main = entry.way->properties.rank == 3;
-      if (is_unbounded || (is_main && degrees_.at(entry.get_node_id()) == 1)) ends.push_back(entry);
-      if (is_unbounded && is_main) main_ends.push_back(entry);
+      ends.push_back(entry);
+      if (entry.way->properties.rank == 3) main_ends.push_back(entry);
     }
     // Without bounds, add_outermost_sites serves a map of paths.
     if (streets.empty() && !map_.bounds.empty()) return select_outer_nodes(ends, features, features, 0);

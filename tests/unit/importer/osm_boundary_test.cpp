@@ -95,5 +95,16 @@ TEST_F(OsmBoundaryTest, DeadEndsInsideTrueBoundsAreNoExits) {
   EXPECT_EQ(import_objects(format_bounds(-500, -500, 700, 700) + map.format_objects()).exits.size(), 1);
 }
 
+TEST_F(OsmBoundaryTest, DeadEndsOfMainRoadsInsideTrueBoundsAreNoExits) {
+  // The way that leaves either runs beyond the bounds, or is cut off at them.
+  for (const double end_x : {2000, 700}) {
+    MapBuilder map;
+    add_open_grid(map, {3, 3}, "highway=secondary", true, [] { return 40.0; });
+    map.add_way({{240, 100}, {end_x, 100}}, "highway=residential");
+    EXPECT_EQ(import_objects(format_bounds(-500, -500, 700, 700) + map.format_objects()).exits.size(), 1)
+        << "end_x " << end_x;
+  }
+}
+
 }  // namespace
 }  // namespace throng
