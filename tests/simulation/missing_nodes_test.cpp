@@ -69,6 +69,21 @@ SIMULATION_TEST(UnlistedRunsTest, AClusterWithoutAnIdAwaitsTheManifestOfAnUnlist
   EXPECT_EQ(cluster.get_status().runs.size(), 1U);
 }
 
+SIMULATION_TEST(UnlistedRunsTest, TheStatusIsConfirmedAfterReportedManifestsAreLost) {
+  TestCluster cluster({3, 3, 1});
+  const auto reference = make_short_run(0);
+  submit_and_wait(cluster, *reference, 5);
+  cluster.run_for(5s);
+  cluster.forget_run(5);
+  restore_metadata(cluster, {}, {}, 0s);
+  cluster.run_until("the nodes report the run", [&] { return cluster.get_status().unlisted_run_count == 1; });
+  for (Server& node : cluster.get_nodes())
+    std::erase_if(node.disk.files, [](const auto& file) { return file.first.ends_with("manifest"); });
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.get_status().is_confirmed);
+  EXPECT_TRUE(cluster.get_status().runs.empty());
+}
+
 SIMULATION_TEST(KnownIssueTest, NoRunIsUnknownWhileOnlyNodesThatNothingRemembersKnowIt) {
   TestCluster cluster({2, 2, 2});
   const auto reference = make_short_run(0);
