@@ -93,9 +93,16 @@ class Funnel {
     open_bounds_[side] = std::min(open_bounds_[side], advance_side(side, offset));
   }
 
-  /// Whether `direction` passes an open vertex on the wrong side, and so leaves the cells of the route.
+  /// Notes that the route turns round a vertex on `side`, before that is added. The next vertex on the other
+  /// side can be over half a turn from the last one there, but not from this one.
+  void turn_at_vertex(Side side, FloatVector offset) {
+    last_angles_[get_opposite_side(side)] = std::min(-unwrap_angle(side, offset), kFirstAngle);
+  }
+
+  /// Whether `direction`, a result of this funnel, passes an open vertex on the wrong side, and so leaves the
+  /// cells of the route. It is not wrapped, since a route can turn by over half a turn.
   bool leaves_route(Angle direction) const {
-    const Angle angle = wrap_angle(direction - reference_);
+    const Angle angle = direction - reference_;
     return angle > open_bounds_[kLeft] || -angle > open_bounds_[kRight];
   }
 

@@ -9,7 +9,8 @@ namespace throng {
 namespace {
 
 constexpr int kMaxNodeCount = 12;
-/// A direction that leaves the cells of the route, or that a lane gives, must be free for this distance.
+/// The direction of a lane must be free for the first distance if it leaves the cells of the route, and
+/// otherwise for the second.
 constexpr float kOffRouteProbeMm = 5000;
 constexpr float kLaneProbeMm = 700;
 /// A passage that has room for only one lane.
@@ -84,8 +85,8 @@ Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const 
 }
 
 /// Adds the vertices along the route from `cursor` to `funnel`, until they determine the direction. Vertices
-/// in the open are no obstacles unless `is_strict`, since walkers would converge on them. With
-/// `is_first_leg_only` it aims at the first node.
+/// in the open are no obstacles unless `is_strict`, since walkers would converge on them; only those on the
+/// end of a connector always are. With `is_first_leg_only` it aims at the first node.
 Steering follow_route(const Walker& walker, RouteCursor cursor, Funnel& funnel, bool is_strict,
                       bool is_first_leg_only = false) {
   FloatVector origin = compute_offset(walker.position, cursor.get_layout().origin);
@@ -99,6 +100,11 @@ Steering follow_route(const Walker& walker, RouteCursor cursor, Funnel& funnel, 
     const uint64_t vertex_id = uint64_t{cursor.get_layout().first_port} << 32 | index;
     if (std::exchange(last_vertices[side], vertex_id) == vertex_id) return true;
     const bool is_open = is_in_open(vertex);
+    // The connector's side may be in no portal of the route, so this vertex keeps the body clear of it.
+    if (vertex.is_on_connector_end)
+      return funnel.add_vertex(side, origin + vertex.position,
+                               2 * std::max(funnel.get_min_wall_inset_mm() - vertex.clearance_mm, 0.0F),
+                               Obstacle::kOpenEnd);
     if (!is_open || is_strict)
       return funnel.add_vertex(side, origin + vertex.position, is_open ? 0 : vertex.clearance_mm,
                                is_open ? Obstacle::kPoint : Obstacle::kWall, vertex.street_gradients[side]);
@@ -113,6 +119,8 @@ Steering follow_route(const Walker& walker, RouteCursor cursor, Funnel& funnel, 
     }
     const bool is_at_corner = window.parent == kNoIndex && cursor.get_port() == kNoIndex;
     const int obstacle_side = cursor.get_node().obstacle_side;
+    if (is_at_corner && obstacle_side != 0)
+      funnel.turn_at_vertex(obstacle_side > 0 ? kLeft : kRight, origin + cursor.get_layout_node().position);
     if (((!is_at_corner || obstacle_side > 0) && !add_vertex(kLeft, window.portal.left)) ||
         ((!is_at_corner || obstacle_side < 0) && !add_vertex(kRight, window.portal.right))) {
       return funnel.get_closed_steering();
@@ -141,6 +149,25 @@ Point2 compute_point_ahead(const Walker& walker, Angle direction, float distance
   const FloatVector probe = get_heading_vector(round_to_heading(direction)) * distance_mm;
   return {walker.position.x + static_cast<int32_t>(probe.x),
           walker.position.y + static_cast<int32_t>(probe.y)};
+}
+
+/// Whether the walker can follow `steering`, which leaves the cells of its route to `destination`. The way to
+/// a passage must enter no third room, since the walker would choose anew there.
+bool is_shortcut_free(const RouteView& view, const RouteTarget& destination, const Walker& walker,
+                      const Steering& steering) {
+  const Mesh& mesh = view.get_mesh();
+  const RouteGraph& graph = view.get_graph();
+  const Point2 end =
+      compute_point_ahead(walker, steering.direction,
+                          steering.is_in_lane ? std::min(kOffRouteProbeMm, steering.straight_distance_mm)
+                                              : steering.straight_distance_mm);
+  return is_segment_free(mesh, walker.cell, walker.position, end, [&](const Edge& edge) {
+    if (mesh.cells[edge.neighbor_cell].surface != mesh.cells[walker.cell].surface) return false;
+    if (destination.kind != RouteTarget::Kind::kPassage) return true;
+    const Passage& passage = graph.passages[destination.index];
+    const uint32_t room = graph.get_cell_patch(edge.neighbor_cell).room;
+    return room == passage.source_room || room == passage.target_room;
+  });
 }
 
 /// Turns `steering` so that the body passes the nearest free end of a closed door on the same side as the
@@ -228,12 +255,10 @@ std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& des
     Funnel strict_funnel(lone_walker, reference);
     return follow_route(lone_walker, cursor, strict_funnel, true, is_first_leg_only);
   };
-  if ((leaves_route || steering.is_in_lane) &&
-      !is_way_free(
-          view.get_mesh(), walker,
-          compute_point_ahead(
-              walker, steering.direction,
-              leaves_route ? std::min(kOffRouteProbeMm, steering.straight_distance_mm) : kLaneProbeMm))) {
+  if (leaves_route ? !is_shortcut_free(view, destination, walker, steering)
+                   : steering.is_in_lane &&
+                         !is_way_free(view.get_mesh(), walker,
+                                      compute_point_ahead(walker, steering.direction, kLaneProbeMm))) {
     steering = steer_strictly(false);
   }
   // The funnel knows a closed door only where the route bends round it, but no leg crosses one.

@@ -10,6 +10,8 @@ namespace throng {
 namespace {
 
 constexpr float kMaxClearanceMm = 24000;
+/// More than the radius of any body.
+constexpr float kMaxConnectorClearanceMm = 1000;
 constexpr size_t kMaxSearchedCells = 96;
 /// The turn below which a wall counts as straight.
 constexpr Angle kFlatAngle = kQuarterTurn / 9;
@@ -165,7 +167,15 @@ SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& or
   const Point2 position = mesh.edges[side.edge].start;
   SteeringVertex vertex = {.position = compute_offset(origin, position)};
   const CellEdge wall = find_outgoing_wall(mesh, side);
-  if (wall.edge == kNoIndex) return vertex;
+  if (wall.edge == kNoIndex) {
+    const auto is_other_surface = [&](CellEdge other) {
+      return mesh.cells[other.cell].surface != mesh.cells[side.cell].surface;
+    };
+    vertex.is_on_connector_end = find_outgoing_edge(mesh, side, is_other_surface).edge != kNoIndex;
+    if (vertex.is_on_connector_end)
+      vertex.clearance_mm = measure_wall_distance(mesh, side.cell, position, kMaxConnectorClearanceMm);
+    return vertex;
+  }
   const WallCorner walls = measure_wall_corner(mesh, wall);
   if (walls.angle < 2 * kQuarterTurn - kFlatAngle) {
     vertex.kind = SteeringVertex::Kind::kConcave;

@@ -84,6 +84,9 @@ struct SteeringVertex {
   /// the street along that wall. Zero where the wall faces an open space, as beside a door.
   std::array<FloatVector, 2> street_gradients = {};
   Kind kind = Kind::kOpen;
+  /// Whether it is open and on an end of a connector. `clearance_mm` is then the distance to the nearest
+  /// wall.
+  bool is_on_connector_end = false;
 };
 
 /// Describes the start of `side`, with its position relative to `origin`.

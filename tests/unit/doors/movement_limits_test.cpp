@@ -52,14 +52,14 @@ TEST(KnownIssueTest, OpposedStreamsPassWhereNoTwoBodiesFit) {
 }
 
 /// The closed escalator sends a queue to the turnstile, which extends 1 m beyond the side of its stairs.
-TEST(KnownIssueTest, NobodyStaysBehindADoorThatIsWiderThanItsStairs) {
+TEST(WideDoorTest, NobodyStaysBehindADoorThatIsWiderThanItsStairs) {
   constexpr std::string_view kEventsKey = "events:\n";
   std::string yaml = make_random_building(40);
   yaml.insert(yaml.find(kEventsKey) + kEventsKey.size(), "  - {time: 30, close: belt}\n");
   CrowdSimulation simulation(yaml, 25);
   simulation.advance_to_end();
   const auto agent_count = std::ranges::count_if(simulation.get_entities(), &Entity::is_agent);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(agent_count, 0), "agent_count");
+  EXPECT_EQ(agent_count, 0);
 }
 
 TEST(KnownIssueTest, CounterflowOfMixedBodiesClearsABentPassageInAMeanOfEightMinutes) {
