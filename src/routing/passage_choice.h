@@ -32,6 +32,9 @@ uint32_t find_passage(const RouteGraph& graph, RouteState state, const Point2& p
 bool is_past_passage(const Mesh& mesh, const RouteGraph& graph, uint32_t passage, uint32_t cell,
                      const Point2& position);
 
+/// The nearest passage into `room` that a walker has just crossed the other way, or kNoIndex.
+uint32_t find_return_passage(const Mesh& mesh, const RouteGraph& graph, const Walker& walker, uint32_t room);
+
 /// Chooses the passage through which a walker leaves its room, by expected travel time.
 class PassageChooser {
  public:

@@ -233,6 +233,7 @@ class SidewalkSearch {
       is_continued = !label->is_crossing;
     }
     if (step.node == nullptr) return std::nullopt;
+    step.last_node = last->node;
     step.crossing_distance_mm =
         measure_crossing_distance(compute_offset(walker_.position, step.node->position));
     return step;

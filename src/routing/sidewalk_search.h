@@ -18,6 +18,8 @@ struct SidewalkStep {
   const SidewalkNode* node = nullptr;
   /// The next nodes, as far as the walk goes on along a sidewalk; the other elements are null.
   std::array<const SidewalkNode*, kMaxOnwardCount> onward_nodes{};
+  /// Where the walk ends.
+  const SidewalkNode* last_node = nullptr;
   /// To the nearest crossing ahead, at which a later search may turn off; infinite if this one saw none.
   float crossing_distance_mm = 0;
 };

@@ -1,6 +1,7 @@
 #include "routing/sidewalk_steering.h"
 
 #include "routing/heading_revision.h"
+#include "routing/passage_choice.h"
 #include "routing/route_clock.h"
 #include "routing/sidewalk_search.h"
 #include "routing/steering.h"
@@ -20,6 +21,8 @@ constexpr uint8_t kOverflowStall = 16;
 /// The cosines of the angle between a walk and the route at which kSearchOffRoute begins and ends.
 constexpr float kOffRouteCosine = 0.3F;
 constexpr float kOnRouteCosine = 0.9F;
+/// The queues beyond a walk may cost this much more than those on the walker's route.
+constexpr uint32_t kMaxAddedQueueDelay = 3000;
 /// A turn whose cosine is below this is a reversal. Reversals are counted in periods of so many ticks, which
 /// ends any cycle between a walk and the movement rules.
 constexpr float kReversalCosine = -0.5F;
@@ -102,6 +105,33 @@ PlaneRay steepen_ray(const Mesh& mesh, const Walker& walker, const Carriageway& 
   return is_way_free(mesh, walker, aim) ? make_plane_ray(ray.origin, aim) : ray;
 }
 
+/// The cost that queues add to `route`, a free route to `destination`.
+uint32_t compute_queue_delay(RouteView& view, const RouteTarget& destination, const FreeRoute& route) {
+  if (route.passage == kNoIndex) return 0;
+  return view.get_table().tolls[route.passage] +
+         view.get_onward_routes(destination, true).compute_delay(route.anchor);
+}
+
+/// find_sidewalk_step knows no queues. To save a crossing, its walk can turn away from `route_direction` and
+/// towards another exit, whose queue the walker has avoided. The walk to its next passage then replaces it.
+std::optional<SidewalkStep> choose_sidewalk_step(RouteView& view, const RouteTarget& target,
+                                                 const Walker& walker, const NearbyCarriageways& carriageways,
+                                                 FloatVector route_direction) {
+  const std::optional<SidewalkStep> step = find_sidewalk_step(view, target, walker, carriageways);
+  if (!step || target.kind == RouteTarget::Kind::kPassage || target.is_squeezing ||
+      view.get_table().tolls.empty())
+    return step;
+  const Walker end = {.position = step->last_node->position, .cell = step->last_node->cell};
+  if (compute_dot(make_plane_ray(walker.position, end.position).direction, route_direction) >= kOnRouteCosine)
+    return step;
+  const FreeRoute own_route = find_free_route(view, target, walker);
+  if (own_route.passage == kNoIndex ||
+      compute_queue_delay(view, target, find_free_route(view, target, end)) <=
+          compute_queue_delay(view, target, own_route) + kMaxAddedQueueDelay)
+    return step;
+  return find_sidewalk_step(view, make_passage_target(target, own_route.passage), walker, carriageways);
+}
+
 /// The mode after `agent` has turned to the direction `walk` instead of `route`.
 SidewalkMode advance_sidewalk_mode(SidewalkMode mode, const Entity& agent, FloatVector route,
                                    FloatVector walk) {
@@ -144,7 +174,8 @@ Steering keep_to_sidewalk(RouteView& view, const RouteTarget& target, Tick tick,
   const NearbyCarriageways nearby(
       carriageways, level,
       Box2{walker.position, walker.position}.get_grown(kMaxStraightWalkMm + kStraightWalkMarginMm));
-  const std::optional<SidewalkStep> step = find_sidewalk_step(view, target, walker, nearby);
+  const std::optional<SidewalkStep> step =
+      choose_sidewalk_step(view, target, walker, nearby, route.direction);
   if (!step) {
     // The next search is due at the kerb, or before the walker has passed a sidewalk that it cannot see yet.
     return limit_straight_distance(std::max(clear_mm, kMaxSidewalkLinkMm / 2) / 2);

@@ -2,9 +2,9 @@
 
 #include "routing/router.h"
 #include "seeded_layout.h"
-#include "spatial/plane_geometry.h"
 #include "support/crowd_simulation.h"
 #include "support/seed_range.h"
+#include "u_turn_counter.h"
 
 namespace throng {
 namespace {
@@ -19,9 +19,7 @@ constexpr double kExcursionMm = 15000;
 
 /// The samples of one pedestrian.
 struct QueueTrack {
-  /// Since the last U-turn, each with whether the pedestrian has left it by kExcursionMm.
-  std::vector<std::pair<Point2, bool>> positions;
-  int u_turn_count = 0;
+  UTurnCounter u_turns{kRevisitMm, kExcursionMm};
   uint32_t min_distance_mm = kNoIndex;
   /// The greatest increase of the distance to the nearest exit.
   uint32_t retreat_mm = 0;
@@ -29,15 +27,7 @@ struct QueueTrack {
   void add_sample(const Point2& position, uint32_t distance_mm) {
     min_distance_mm = std::min(min_distance_mm, distance_mm);
     retreat_mm = std::max(retreat_mm, distance_mm - min_distance_mm);
-    for (auto& [earlier, was_left] : positions) {
-      was_left = was_left || compute_distance(earlier, position) > kExcursionMm;
-      if (!was_left || compute_distance(earlier, position) > kRevisitMm) continue;
-      ++u_turn_count;
-      positions.clear();
-      break;
-    }
-    if (positions.empty() || compute_distance(positions.back().first, position) > kRevisitMm / 4)
-      positions.emplace_back(position, false);
+    u_turns.add_position(position);
   }
 };
 
@@ -196,7 +186,7 @@ TEST(QueueReturnTest, NobodyOscillatesBetweenQueues) {
     for (const double uninformed_share : {0.0, 0.5, 1.0}) {
       SCOPED_TRACE(fmt::format("seed {}, uninformed_share {}", seed, uninformed_share));
       EXPECT_LE(std::ranges::count_if(record_queue_tracks(layout, uninformed_share),
-                                      [](const QueueTrack& track) { return track.u_turn_count > 2; }),
+                                      [](const QueueTrack& track) { return track.u_turns.get_count() > 2; }),
                 kQueueAgentCount / 100);
     }
   }
