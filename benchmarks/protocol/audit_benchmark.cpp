@@ -4,6 +4,7 @@
 
 #include <ctime>
 
+#include "protocol/common/inventory_codec.h"
 #include "protocol/coordinator/archive/record_audit.h"
 
 namespace throng {
@@ -56,17 +57,18 @@ void run_benchmark(Tick tick_count, uint32_t region_count, uint32_t node_count) 
     inputs.nodes[NodeId(node)] = {std::to_string(node), std::to_string(node)};
     inputs.targets.push_back(NodeId(node));
   }
+  const Retention retention{1, kRetentionIntervalTicks, tick_count};
   RecordCatalog catalog;
   for (const Tick first_tick : {Tick{0}, tick_count - std::min(tick_count, kUnsettledTickCount)}) {
     for (auto& [node, spans] : inventories) {
       std::erase_if(spans, [&](const RecordSpan& span) { return span.last_tick < first_tick; });
       std::ranges::sort(spans);
+      spans = join_retained_spans(spans, retention);
     }
     inputs.first_tick = first_tick;
     const std::clock_t start_time = std::clock();
     const RecordCatalog scanned(inventories);
-    const Audit audit =
-        audit_records(history, tick_count, {1, kRetentionIntervalTicks, tick_count}, scanned, inputs);
+    const Audit audit = audit_records(history, tick_count, retention, scanned, inputs);
     catalog = RecordCatalog(catalog, first_tick, scanned);
     fmt::print("from tick {}: {:.2f} CPU s, {} records lack a copy\n", first_tick,
                static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC, audit.under_replicated_count);

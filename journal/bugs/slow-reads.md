@@ -16,8 +16,8 @@
   A holder that takes 2 s for a read is asked second for ten times that duration. Neither evicts a node. The cost is one more thread per process.
 - **Third fix:** A node that was drained and stopped disabled the quarantine (the final cluster tester, a model). An unreachable node no longer counts once
   an audit has found two copies of everything elsewhere.
-- **Open:** If a host fails while a disk is so slow that its inventory times out, that audit never completes, and runs start a minute late
-  (`KnownIssueTest.SlowReadsBesideADeadHostDoNotHaltARun`). The slow node may then hold last copies, so it must stay in service.
-  A node that makes 40 reads per second is not quarantined either, and its slow inventory delays a start
-  (`KnownIssueTest.ASlowInventoryAboveTheMinimumRateDoesNotHaltARun`).
+- **Fourth fix:** A start waited for the inventory of a node that was too slow for it, but had to stay in service. Since [L2](L2-fork-deposes-leader.md), a
+  load lists no records and does not queue behind audits (`SlowNodeTest.SlowReadsBesideADeadHostDoNotHaltARun`, `.ASlowInventoryAboveTheMinimumRateDoesNotHaltARun`).
+- **Open:** If a host fails while a disk is so slow that its inventory times out, that audit never completes. The slow node may then hold last copies, so it
+  must stay in service.
 - **Test:** `SlowNodeTest`, the cases about reads.

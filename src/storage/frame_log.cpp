@@ -313,16 +313,22 @@ std::vector<Frame> FrameLog::read_segment(uint32_t segment, std::optional<uint64
   return frames;
 }
 
-void FrameLog::visit_ticks(const std::function<void(Generation, Tick)>& visit) {
+Generation FrameLog::get_max_generation() {
+  const auto lock = lock_index();
+  return extents_.empty() ? Generation{} : extents_.back().generation;
+}
+
+void FrameLog::visit_ticks(const std::function<void(Generation, Tick)>& visit, const TickRange& range) {
   // The first and last tick of each block.
   std::map<std::pair<Generation, Tick>, std::pair<Tick, Tick>> blocks;
   {
     const auto lock = lock_index();
     for (const Extent& extent : extents_) {
+      if (extent.last_tick < range.first_tick || extent.first_tick > range.last_tick) continue;
       auto& [first_tick, last_tick] =
           blocks.try_emplace(get_block_key(extent.generation, extent.first_tick), kNoTick, 0).first->second;
-      first_tick = std::min(first_tick, extent.first_tick);
-      last_tick = std::max(last_tick, extent.last_tick);
+      first_tick = std::min(first_tick, std::max(extent.first_tick, range.first_tick));
+      last_tick = std::max(last_tick, std::min(extent.last_tick, range.last_tick));
     }
   }
   for (const auto& [key, ticks] : blocks) {

@@ -14,6 +14,8 @@
 
 namespace throng {
 
+inline constexpr TickRange kAllTicks{0, kNoTick};
+
 /// Keeps a segment open between the reads of one operation, because opening costs more than most reads.
 struct OpenSegment {
   const void* log = nullptr;
@@ -41,8 +43,11 @@ class FrameLog {
   /// Removes the frames since the last sync in the same way. For the appending thread.
   void discard_unsynced_frames();
 
-  /// Calls `visit` once for each generation and tick that may have frames, in ascending order.
-  void visit_ticks(const std::function<void(Generation, Tick)>& visit);
+  /// Calls `visit` once for each generation and tick of `range` that may have frames, in ascending order.
+  void visit_ticks(const std::function<void(Generation, Tick)>& visit, const TickRange& range = kAllTicks);
+
+  /// Zero without frames.
+  Generation get_max_generation();
 
   /// Syncs and closes the open segment. For the appending thread.
   void close_segment();

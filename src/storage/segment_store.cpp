@@ -265,16 +265,23 @@ std::vector<Bytes> SegmentStore::read_history_batches(const BatchSet& keys, uint
   return payloads;
 }
 
-std::vector<RecordSpan> SegmentStore::list_spans() const {
-  std::vector<RecordSpan> spans = spans_->list_spans(list_record_logs());
+std::vector<RecordSpan> SegmentStore::list_spans(const TickRange& ticks) const {
+  std::vector<RecordSpan> spans = spans_->list_spans(list_record_logs(), ticks);
   if (!refill_store_) return spans;
-  std::ranges::copy(refill_store_->list_spans(), std::back_inserter(spans));
-  std::ranges::sort(spans);
+  const auto own_count = std::ssize(spans);
+  std::ranges::copy(refill_store_->list_spans(ticks), std::back_inserter(spans));
+  std::ranges::inplace_merge(spans, spans.begin() + own_count);
   return spans;
 }
 
-std::vector<RecordSpan> SegmentStore::list_repair_spans() const {
-  return repair_spans_->list_spans(list_repair_logs());
+Generation SegmentStore::get_max_generation() const {
+  Generation generation = refill_store_ ? refill_store_->get_max_generation() : Generation{};
+  for (FrameLog* log : list_record_logs()) generation = std::max(generation, log->get_max_generation());
+  return generation;
+}
+
+std::vector<RecordSpan> SegmentStore::list_repair_spans(const TickRange& ticks) const {
+  return repair_spans_->list_spans(list_repair_logs(), ticks);
 }
 
 std::vector<Frame> SegmentStore::read_frames(Generation generation, Tick tick,

@@ -73,14 +73,17 @@ class SegmentStore {
   std::vector<Bytes> read_history_batches(const BatchSet& keys, uint64_t tag = 0) const;
 
   /// What read_chains can return, by generation and region. The first call reads every frame's directory. A
-  /// record that read_chains finds unreadable is omitted afterwards.
-  std::vector<RecordSpan> list_spans() const;
+  /// record that read_chains finds unreadable is omitted afterwards. `ticks` is as in SpanIndex.
+  std::vector<RecordSpan> list_spans(const TickRange& ticks = kAllTicks) const;
+
+  /// Of the frames other than history batches; zero without any.
+  Generation get_max_generation() const;
 
   /// The logs of the frames with kRepairEpoch, and the spans that those have by themselves.
   std::array<FrameLog*, 2> list_repair_logs() const {
     return {repair_state_log_.get(), repair_retained_log_.get()};
   }
-  std::vector<RecordSpan> list_repair_spans() const;
+  std::vector<RecordSpan> list_repair_spans(const TickRange& ticks = kAllTicks) const;
 
   /// Returns the frames of those of `regions` whose original or whose refilled records all verify, and
   /// removes these regions. If only one of the two does, the other is no longer listed.

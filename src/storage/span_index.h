@@ -30,8 +30,10 @@ class SpanIndex {
  public:
   void add_record(Generation generation, Tick tick, const RecordHeader& header);
   void remove_record(const RecordId& id);
-  /// It may read all of `logs`, and meanwhile does not block the other methods.
-  std::vector<RecordSpan> list_spans(std::span<FrameLog* const> logs);
+  /// The spans that have a tick of `ticks`; they may lack their other ticks. It may read all of `logs`, and
+  /// meanwhile does not block the other methods. For less than half of the stored ticks, it reads only those
+  /// and their chains, and waits for no other call.
+  std::vector<RecordSpan> list_spans(std::span<FrameLog* const> logs, const TickRange& ticks = kAllTicks);
 
  private:
   /// Consecutive ticks with a record, from the tick that is its key.
@@ -45,10 +47,14 @@ class SpanIndex {
   /// The interval of the same generation and region that starts last at or before `id`, or the end.
   Intervals::iterator find_interval(const RecordId& id);
   void insert_record(const RecordId& id, RecordKind kind);
-  /// Adds the records of `logs` to `intervals_`, while those exist.
-  void scan_logs(std::span<FrameLog* const> logs);
+  /// Adds the records of `ticks` in `logs` to `intervals_`, while those exist.
+  void scan_logs(std::span<FrameLog* const> logs, const TickRange& ticks);
+  /// As list_spans, with an index of its own that has only `ticks` and their chains.
+  std::vector<RecordSpan> scan_spans(std::span<FrameLog* const> logs, const TickRange& ticks);
+  /// As list_spans, from `intervals_`.
+  std::vector<RecordSpan> select_spans(const TickRange& ticks);
 
-  /// Held throughout list_spans, and taken before `mutex_`, which guards the other members.
+  /// Held while `intervals_` are built, and taken before `mutex_`, which guards the other members.
   std::mutex listing_mutex_;
   std::mutex mutex_;
   bool is_scanning_ = false;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -186,15 +184,14 @@ SIMULATION_TEST(SlowNodeTest, ANodeWithSlowReadsReturnsWhenAnotherHostFails) {
   }
 }
 
-SIMULATION_TEST(KnownIssueTest, SlowReadsBesideADeadHostDoNotHaltARun) {
+SIMULATION_TEST(SlowNodeTest, SlowReadsBesideADeadHostDoNotHaltARun) {
   TestCluster cluster({5, 5, 1});
   cluster.run_for(10s);
   cluster.stop_server(cluster.get_nodes()[1]);
   cluster.get_nodes()[0].process->read_delay = 100s;
   cluster.submit_run(cluster.reference, cluster.reference.make_request(TestCluster::kRun, cluster.options));
   cluster.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0),
-                          "committed_tick_count");
+  EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0);
 }
 
 SIMULATION_TEST(SlowNodeTest, AHostWhoseCopiesWereReplacedDoesNotPreventAQuarantineForSlowReads) {
@@ -256,15 +253,14 @@ SIMULATION_TEST(SlowNodeTest, ReadsPreferTheHolderThatHasNotAnsweredLate) {
   EXPECT_LT(cluster.get_time() - start_time, 20s);
 }
 
-SIMULATION_TEST(KnownIssueTest, ASlowInventoryAboveTheMinimumRateDoesNotHaltARun) {
+SIMULATION_TEST(SlowNodeTest, ASlowInventoryAboveTheMinimumRateDoesNotHaltARun) {
   TestCluster cluster({5, 5, 1});
   cluster.run_for(10s);
   cluster.get_nodes()[0].process->read_delay = 100s;
   cluster.get_nodes()[0].process->reads_per_second = 50;
   cluster.submit_run(cluster.reference, cluster.reference.make_request(TestCluster::kRun, cluster.options));
   cluster.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0),
-                          "committed_tick_count");
+  EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0);
 }
 
 }  // namespace

@@ -35,6 +35,23 @@ wire::Spans compress_spans(std::span<const RecordSpan> spans) {
   return message;
 }
 
+std::vector<RecordSpan> join_retained_spans(std::span<const RecordSpan> spans, const Retention& retention) {
+  const auto is_gap_thinned = [&](const RecordSpan& earlier, const RecordSpan& later) {
+    return retention.interval_ticks != 0 && earlier.get_chain_key() == later.get_chain_key() &&
+           uint64_t{earlier.last_tick} + 1 < later.first_tick &&
+           retention.find_stored_tick(later.first_tick - 1) <= earlier.last_tick;
+  };
+  std::vector<RecordSpan> joined;
+  for (const RecordSpan& span : spans) {
+    if (!joined.empty() && is_gap_thinned(joined.back(), span)) {
+      joined.back().last_tick = span.last_tick;
+    } else {
+      joined.push_back(span);
+    }
+  }
+  return joined;
+}
+
 std::vector<RecordSpan> parse_spans(const wire::Spans& spans) {
   const int count = spans.regions_size();
   if (spans.generations_size() != count || spans.first_ticks_size() != count ||

@@ -2,6 +2,7 @@
 
 #include "proto/protocol.pb.h"
 #include "storage/batch_set.h"
+#include "storage/history.h"
 #include "storage/span_index.h"
 
 // The wire forms of what a node stores: record spans and history batches.
@@ -12,6 +13,10 @@ void append_span(wire::Spans& spans, const RecordSpan& span);
 
 /// Encodes the retained ticks of a chain as repetitions. Nothing may be appended to the result.
 wire::Spans compress_spans(std::span<const RecordSpan> spans);
+
+/// Joins consecutive spans of a chain if all ticks between them are thinned, so that a region's retained
+/// ticks are one span. The result says nothing about the records of thinned ticks.
+std::vector<RecordSpan> join_retained_spans(std::span<const RecordSpan> spans, const Retention& retention);
 
 /// Throws CorruptDataError.
 std::vector<RecordSpan> parse_spans(const wire::Spans& spans);

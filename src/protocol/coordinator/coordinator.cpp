@@ -238,12 +238,8 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void read_records(RecordQuery query, Callback<std::vector<Bytes>> callback) override {
-    serve_call(std::move(callback), kTransferTimeout, [&](const auto& answer) {
-      RunArchive& archive = get_loaded_archive(query.run);
-      RunArchive* const compared =
-          query.compared_run ? &get_loaded_archive(query.compared_run->run) : nullptr;
-      archive.read_records(std::move(query), compared, answer);
-    });
+    serve_call(std::move(callback), kTransferTimeout,
+               [&](const auto& answer) { read_located_records(std::move(query), answer); });
   }
 
  private:
@@ -267,6 +263,23 @@ class CoordinatorMachine final : public Coordinator {
   std::unique_ptr<RunArchive> make_archive(RunId run) {
     return std::make_unique<RunArchive>(environment_, node_client_, run_table_, files_, config_, run,
                                         follower_.take_history(run));
+  }
+
+  /// Reads the records once the runs of `query` have record catalogs.
+  void read_located_records(RecordQuery query, const Callback<std::vector<Bytes>>& answer) {
+    RunArchive& archive = get_loaded_archive(query.run);
+    RunArchive* const compared = query.compared_run ? &get_loaded_archive(query.compared_run->run) : nullptr;
+    for (RunArchive* const source : {&archive, compared}) {
+      if (source == nullptr || source->get_repairer().has_catalog()) continue;
+      return source->get_repairer().load_catalog([this, query = std::move(query), answer] {
+        try {
+          read_located_records(query, answer);
+        } catch (const std::exception&) {
+          confirm_refusal(answer)(std::current_exception(), {});
+        }
+      });
+    }
+    archive.read_records(std::move(query), compared, answer);
   }
 
   RunArchive& get_loaded_archive(RunId run) {

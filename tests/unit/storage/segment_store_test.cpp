@@ -149,6 +149,28 @@ TEST_F(SegmentStoreTest, SpansIncludeTheRecordsThatAreAppendedDuringTheFirstList
               ElementsAre(RecordSpan{kGeneration, kRegion, 0, kStoredCount + kAppendedCount - 1}));
 }
 
+TEST_F(SegmentStoreTest, ListsSomeTicksWithoutReadingTheOthers) {
+  constexpr Tick kStoredCount = 2000;
+  SegmentStore store = open_store();
+  for (Tick tick = 0; tick < kStoredCount; ++tick) {
+    if (tick != 1505) store.append_frame(make_frame(tick));
+  }
+  store.sync_frames();
+  store.mark_unreadable({kGeneration, 1521, kRegion});
+  // The first span starts within one step of the search for the snapshot of tick 1502.
+  const auto is_near = testing::AllOf(testing::Ge(1502 - kSnapshotIntervalTicks), testing::Le(1500));
+  EXPECT_THAT(store.list_spans({1502, 1531}),
+              ElementsAre(testing::FieldsAre(kGeneration, kRegion, is_near, 1504),
+                          RecordSpan{kGeneration, kRegion, 1510, 1520},
+                          RecordSpan{kGeneration, kRegion, 1525, 1531}));
+  EXPECT_THAT(store.list_spans({1506, 1509}), IsEmpty());
+  // From now on the index answers.
+  EXPECT_EQ(store.list_spans().size(), 3);
+  EXPECT_THAT(store.list_spans({1506, 1509}), IsEmpty());
+  EXPECT_THAT(store.list_spans({1520, 1524}), ElementsAre(RecordSpan{kGeneration, kRegion, 1510, 1520}));
+  EXPECT_EQ(store.get_max_generation(), kGeneration);
+}
+
 TEST_F(SegmentStoreTest, FindsFramesOfManyBlocksThatWereAppendedOutOfOrder) {
   constexpr Tick kFrameCount = 2003;
   SegmentStore store = open_store();

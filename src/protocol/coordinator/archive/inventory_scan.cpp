@@ -123,6 +123,7 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
     for (const auto& [node, inventory] : inventories) {
       spans[node] = parse_spans(inventory.spans());
       repair_spans[node] = parse_spans(inventory.repair_spans());
+      scan.max_generation = std::max(scan.max_generation, Generation(inventory.max_generation()));
       scan.reference_checksums[node] = inventory.reference_checksum();
       if (inventory.is_verified()) scan.verified_nodes.insert(node);
       scan.has_pending_removal |= inventory.has_pending_removal();
@@ -136,7 +137,6 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
     }
     scan.catalog = std::make_shared<RecordCatalog>(spans);
     scan.repair_copies = std::make_shared<RecordCatalog>(repair_spans);
-    scan.max_generation = std::max(scan.max_generation, scan.catalog->get_max_generation());
     return std::move(scan);
   }
 };

@@ -31,11 +31,10 @@ void merge_ranges(std::vector<Range>& ranges, GetKey get_key) {
   ranges = std::move(merged);
 }
 
-/// The spans that the ticks from `first_tick` and below `tick_count` need, in order. Fills
+/// The spans of the ticks from `first_tick` and below `tick_count`, thinned ones included, in order. Fills
 /// `audit.layout_nodes`.
 std::vector<RecordSpan> list_needed_spans(const SharedHistory& history, Tick first_tick, Tick tick_count,
                                           Audit& audit) {
-  const Retention& retention = audit.retention;
   std::vector<RecordSpan> spans;
   // Most regions outlast many layouts, so each extends its earliest span so far.
   std::unordered_map<uint64_t, size_t> span_indices;
@@ -58,13 +57,8 @@ std::vector<RecordSpan> list_needed_spans(const SharedHistory& history, Tick fir
               std::exchange(previous_nodes, nodes) != nodes)
             audit.layout_nodes.insert({region.owner, region.replica});
         }
-        for (Tick tick = range.first_tick; tick <= range.last_tick; ++tick) {
-          if (!retention.has_state(tick)) continue;
-          const Tick last_tick = tick < retention.thinned_tick_count ? tick : range.last_tick;
-          for (const RegionPlacement& region : layout.regions)
-            add_span({generation, region.key, tick, last_tick});
-          tick = last_tick;
-        }
+        for (const RegionPlacement& region : layout.regions)
+          add_span({generation, region.key, range.first_tick, range.last_tick});
       },
       first_tick);
   merge_ranges(spans, std::mem_fn(&RecordSpan::get_chain_key));
@@ -75,16 +69,20 @@ std::vector<RecordSpan> list_needed_spans(const SharedHistory& history, Tick fir
 /// order.
 template <typename Visit>
 void visit_span_parts(const RecordSpan& span, const RecordCatalog& catalog, Visit visit) {
+  std::span<const RecordCopy> later_copies = catalog.find_near_copies(span);
+  std::vector<const RecordCopy*> open_copies;
+  std::vector<NodeId> holders;
   for (RecordSpan part = span; part.first_tick <= span.last_tick; part.first_tick = part.last_tick + 1) {
-    part.last_tick = span.last_tick;
-    std::vector<NodeId> holders;
-    for (const RecordCopy& copy : catalog.find_near_copies(part)) {
-      if (copy.span.first_tick > part.first_tick) {
-        part.last_tick = std::min(part.last_tick, copy.span.first_tick - 1);
-      } else if (copy.span.last_tick >= part.first_tick) {
-        part.last_tick = std::min(part.last_tick, copy.span.last_tick);
-        holders.push_back(copy.node);
-      }
+    for (; !later_copies.empty() && later_copies.front().span.first_tick <= part.first_tick;
+         later_copies = later_copies.subspan(1))
+      open_copies.push_back(&later_copies.front());
+    std::erase_if(open_copies,
+                  [&](const RecordCopy* copy) { return copy->span.last_tick < part.first_tick; });
+    part.last_tick = later_copies.empty() ? span.last_tick : later_copies.front().span.first_tick - 1;
+    holders.clear();
+    for (const RecordCopy* copy : open_copies) {
+      part.last_tick = std::min(part.last_tick, copy->span.last_tick);
+      holders.push_back(copy->node);
     }
     std::ranges::sort(holders);
     holders.erase(std::ranges::unique(holders).begin(), holders.end());
@@ -114,8 +112,42 @@ class SpanAuditor {
         count_wide_checkpoint_copies(undrained_targets_.size(), list_sites(undrained_targets_).hosts.size());
   }
 
+  /// The records of the ticks of `span` that are not thinned are on exactly the nodes `holders`.
+  void audit_stored_ticks(RecordSpan span, std::span<const NodeId> holders) {
+    const Tick thinned_count = audit_.retention.thinned_tick_count;
+    if (span.first_tick < thinned_count) {
+      audit_retained_ticks(
+          {span.generation, span.region, span.first_tick, std::min(span.last_tick, thinned_count - 1)},
+          holders);
+      span.first_tick = thinned_count;
+    }
+    if (span.first_tick <= span.last_tick) audit_span(span, holders);
+  }
+
+ private:
+  /// `span` ends below the thinned tick count. Unless copies are missing or may be surplus, only the
+  /// checkpoints need more than the other ticks.
+  void audit_retained_ticks(const RecordSpan& span, std::span<const NodeId> holders) {
+    const uint64_t interval = audit_.retention.interval_ticks;
+    const uint64_t first_tick = (span.first_tick + interval - 1) / interval * interval;
+    if (first_tick > span.last_tick) return;
+    const auto audit_tick = [&](Tick tick) {
+      if (span.has_tick(tick) && tick % interval == 0)
+        audit_span({span.generation, span.region, tick, tick}, holders);
+    };
+    const bool may_be_surplus =
+        holders.size() > 2 && inputs_.repair_copies && !inputs_.repair_copies->find_near_copies(span).empty();
+    if (may_be_surplus || !list_sites(holders).are_separated()) {
+      for (uint64_t tick = first_tick; tick <= span.last_tick; tick += interval) audit_tick(tick);
+      return;
+    }
+    audit_tick(inputs_.checkpoint_tick);
+    if (inputs_.wide_checkpoint_tick != inputs_.checkpoint_tick) audit_tick(inputs_.wide_checkpoint_tick);
+  }
+
   /// All records of `span` are on exactly the nodes `holders`.
   void audit_span(const RecordSpan& span, std::span<const NodeId> holders) {
+    ++audit_.audited_span_count;
     const CopySites sites = list_sites(holders);
     const Tick record_count = span.last_tick - span.first_tick + 1;
     if (sites.hosts.size() < 2) {
@@ -146,7 +178,6 @@ class SpanAuditor {
     }
   }
 
- private:
   const AuditNode& get_node(NodeId node) const {
     static const AuditNode kUnknownNode{.role = AuditNode::Role::kSource};
     const auto entry = inputs_.nodes.find(node);
@@ -284,7 +315,7 @@ Audit audit_records(const SharedHistory& history, Tick tick_count, const Retenti
   Audit audit{retention};
   SpanAuditor auditor(inputs, audit);
   for (const RecordSpan& span : list_needed_spans(history, inputs.first_tick, tick_count, audit))
-    visit_span_parts(span, catalog, std::bind_front(&SpanAuditor::audit_span, &auditor));
+    visit_span_parts(span, catalog, std::bind_front(&SpanAuditor::audit_stored_ticks, &auditor));
   merge_ranges(audit.lost_ticks, [](const TickRange&) { return 0; });
   const auto get_chain_key = std::mem_fn(&RecordSpan::get_chain_key);
   for (auto& [link, spans] : audit.transfers) merge_ranges(spans, get_chain_key);

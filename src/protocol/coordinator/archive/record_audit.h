@@ -75,6 +75,8 @@ struct Audit {
   Tick first_unsettled_tick = kNoTick;
   /// The owners and replicas in the layouts of the audited ticks.
   std::set<NodeId> layout_nodes;
+  /// The spans that were examined one by one, which measures the audit's work.
+  uint64_t audited_span_count = 0;
   /// Set by the Repairer: every node that serves reads has listed its records, and none was removing any.
   bool is_complete = false;
 };

@@ -21,13 +21,12 @@ constexpr Duration kSurplusDelay = 10s;
 }  // namespace
 
 Repairer::Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
-                   const Committer& committer, std::shared_ptr<const RecordCatalog> catalog,
-                   SharedTicks shared_ticks, Tick wide_checkpoint_interval_ticks)
+                   const Committer& committer, SharedTicks shared_ticks, Tick wide_checkpoint_interval_ticks)
     : environment_(environment),
       node_client_(node_client),
       request_(std::move(request)),
       committer_(committer),
-      catalog_(std::move(catalog)),
+      has_catalog_(committer.get_durable_tick_count() == 0),
       shared_ticks_(std::move(shared_ticks)),
       wide_checkpoint_interval_ticks_(wide_checkpoint_interval_ticks),
       checkpoint_membership_version_(node_client.get_membership().get_version()),
@@ -90,13 +89,32 @@ void Repairer::start_round_if_due() {
   start_round(tick - std::min(tick, kSnapshotIntervalTicks));
 }
 
+wire::InventoryRequest Repairer::make_request(Tick first_tick) const {
+  wire::InventoryRequest request = request_;
+  request.set_first_tick(first_tick);
+  // A run that was inferred from its records has ancestors, but no count.
+  if (shared_ticks_.count > 0) request.set_ancestor_tick_count(shared_ticks_.count);
+  const Retention& retention = committer_.get_history().get_retention();
+  request.set_thinned_tick_count(retention.thinned_tick_count);
+  request.set_retention_interval_ticks(retention.interval_ticks);
+  return request;
+}
+
+void Repairer::load_catalog(std::function<void()> callback) {
+  catalog_callbacks_.push_back(std::move(callback));
+  if (catalog_callbacks_.size() > 1) return;
+  scan_nodes(node_client_, scheduler_, make_request(0), nullptr, [this](TaskResult<InventoryScan>& result) {
+    if (!has_catalog() && result.value.catalog) catalog_ = result.value.catalog;
+    has_catalog_ = true;
+    for (const auto& waiting_callback : std::exchange(catalog_callbacks_, {})) waiting_callback();
+  });
+}
+
 void Repairer::start_round(Tick first_tick) {
   // The records of these ticks were durable before any node lists its inventory.
   const Tick tick_count = committer_.get_durable_tick_count();
-  wire::InventoryRequest request = request_;
-  request.set_first_tick(first_tick);
   scan_nodes(
-      node_client_, scheduler_, request, nullptr,
+      node_client_, scheduler_, make_request(first_tick), nullptr,
       [this, first_tick, tick_count, checkpoint_tick = checkpoint_tick_](TaskResult<InventoryScan>& result) {
         const InventoryScan& scan = result.value;
         // The settled ticks may depend on a node whose failure is not detected yet.
@@ -165,7 +183,8 @@ void Repairer::audit_catalog(Tick first_tick, Tick tick_count, Tick checkpoint_t
   settled_tick_count_ = std::min({settled_tick_count_, is_complete ? tick_count : first_tick,
                                   inputs.checkpoint_tick, inputs.wide_checkpoint_tick});
   scheduler_.run_task(
-      Executor::kRead,
+      // Loads and files do not wait for it.
+      Executor::kLargeRead,
       [history = committer_.get_shared_history(), tick_count,
        retention = committer_.get_history().get_retention(), catalog = catalog_,
        later_catalog = first_tick > 0 ? scan.catalog : nullptr, inputs = std::move(inputs)] {
@@ -243,14 +262,18 @@ void Repairer::start_transfers() {
     *request.mutable_lineage() = request_.lineage();
     wire::CopyRequest parent_request = request;
     if (is_parent_deleted) parent_request.mutable_lineage()->SwapElements(0, 1);
+    std::vector<RecordSpan> own_spans;
+    std::vector<RecordSpan> parent_spans;
     for (const RecordSpan& span : spans) {
       const bool is_shared = span.last_tick < shared_ticks_.count;
       if (ancestor == nullptr || !is_shared) {
-        append_span(*(is_shared && is_parent_deleted ? parent_request : request).mutable_spans(), span);
+        (is_shared && is_parent_deleted ? parent_spans : own_spans).push_back(span);
       } else if (ancestor_repair_ == AncestorRepair::kNotRequested) {
         await_ancestor_repair(ancestor->request_prompt_audit());
       }
     }
+    if (!own_spans.empty()) *request.mutable_spans() = compress_spans(own_spans);
+    if (!parent_spans.empty()) *parent_request.mutable_spans() = compress_spans(parent_spans);
     start_transfer(link.first, link.second, std::move(request));
     start_transfer(link.first, link.second, std::move(parent_request));
   }
@@ -321,7 +344,7 @@ void Repairer::remove_surplus_copies(const std::map<NodeId, uint64_t>& reference
     wire::SurplusRequest& request = *envelope.mutable_surplus_request();
     request.set_run(request_.lineage(0));
     request.set_reference_checksum(reference_checksums.at(node));
-    for (const RecordSpan& span : spans) append_span(*request.mutable_spans(), span);
+    *request.mutable_spans() = compress_spans(spans);
     barrier->add_operation();
     // On the channel of the inventories, so that a later one reflects the request.
     node_client_.start_call(node, Channel::kControl, std::move(envelope), nullptr, timing::kCopyTimeout,

@@ -26,8 +26,7 @@ class Repairer {
 
   /// A `wide_checkpoint_interval_ticks` of zero makes no wide checkpoints.
   Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
-           const Committer& committer, std::shared_ptr<const RecordCatalog> catalog, SharedTicks shared_ticks,
-           Tick wide_checkpoint_interval_ticks);
+           const Committer& committer, SharedTicks shared_ticks, Tick wide_checkpoint_interval_ticks);
 
   /// Schedules a round of all ticks, after a delay in which a recovery or a restart can finish.
   void request_audit();
@@ -59,7 +58,12 @@ class Repairer {
   /// Whether no transfer from `node` has reached its target for 30 s, on four hosts, or on all other hosts if
   /// those are two or three.
   bool is_isolated(NodeId node) const;
-  /// The catalog of the last scan, which lacks the ticks since.
+  /// False while the run has ticks of an earlier leader or of its parent, and no scan has listed their
+  /// copies.
+  bool has_catalog() const { return has_catalog_ || audit_number_ > 0; }
+  /// Scans the nodes without an audit, and then calls `callback`.
+  void load_catalog(std::function<void()> callback);
+  /// The catalog of the last scan, which lacks the ticks since, and may name holders of thinned ticks.
   const RecordCatalog& get_catalog() const { return *catalog_; }
   const std::shared_ptr<const RecordCatalog>& get_shared_catalog() const { return catalog_; }
 
@@ -79,6 +83,7 @@ class Repairer {
 
   void schedule_round(Duration delay);
   void start_round_if_due();
+  wire::InventoryRequest make_request(Tick first_tick) const;
   /// Scans the nodes, and audits the ticks from `first_tick`.
   void start_round(Tick first_tick);
   /// The last one below `tick_count`, or kNoTick.
@@ -102,7 +107,9 @@ class Repairer {
   const NodeClient& node_client_;
   const wire::InventoryRequest request_;
   const Committer& committer_;
-  std::shared_ptr<const RecordCatalog> catalog_;
+  std::shared_ptr<const RecordCatalog> catalog_ = std::make_shared<const RecordCatalog>();
+  bool has_catalog_;
+  std::vector<std::function<void()>> catalog_callbacks_;
   const SharedTicks shared_ticks_;
   const Tick wide_checkpoint_interval_ticks_;
   /// As of the last start_wide_checkpoint_if_due.

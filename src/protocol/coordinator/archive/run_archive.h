@@ -64,7 +64,7 @@ class RunArchive {
   void set_checkpoint_tick(Tick tick);
   /// Fails while ticks that clients were told of are missing from the history.
   void open_view(const Callback<RunView>& callback) const;
-  /// `compared` is the loaded archive of RecordQuery::compared_run, or null.
+  /// `compared` is the loaded archive of RecordQuery::compared_run, or null. Both need a record catalog.
   void read_records(RecordQuery query, RunArchive* compared, Callback<std::vector<Bytes>> callback);
   void handle_membership_change();
 
@@ -105,12 +105,16 @@ class RunArchive {
   void load_history();
   /// Calls `accept` with a scan of the history of `run`, or retries `step` if it returns false.
   void scan_history(RunId run, void (RunArchive::*step)(), std::function<bool(InventoryScan&)> accept);
+  /// Copies from the parent's archive, or without one from the nodes.
   void copy_parent_history();
+  /// `parent` has all shared ticks. It may grow meanwhile, and have ticks recomputed.
+  void copy_shared_ticks(const std::shared_ptr<const History>& parent);
   /// Calls `write` in a generation of its own; that must lead to finish_loading.
   void write_history(std::function<void()> write);
   /// Copies the summaries and layouts from `first_tick` on, one batch of bounded size per turn of the event
-  /// loop.
-  void append_shared_ticks(const std::shared_ptr<const History>& parent, Tick first_tick);
+  /// loop. `previous_generation` is that of the tick before, if this history has it.
+  void append_shared_ticks(const std::shared_ptr<const History>& parent, Tick first_tick,
+                           std::optional<Generation> previous_generation);
   /// Loading ends only when the batches of write_history are committed.
   void finish_loading();
   bool is_parent_deleted() const;
@@ -136,13 +140,14 @@ class RunArchive {
   std::string error_;
   std::vector<std::function<void()>> load_callbacks_;
   std::optional<Time> history_deadline_;
+  /// Until then a fork waits for its parent's archive to load.
+  std::optional<Time> parent_deadline_;
   /// The incarnation of each node whose history batches are known, or are being fetched.
   std::map<NodeId, int64_t> scanned_incarnations_;
   size_t pending_search_count_ = 0;
   bool has_unknown_batches_ = false;
   bool may_lack_marks_ = false;
   bool is_mark_requested_ = false;
-  std::shared_ptr<const RecordCatalog> catalog_;
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<ScrubSchedule> scrubs_;

@@ -15,7 +15,7 @@ struct GenerationGoal {
   Tick last_tick = 0;
   /// Whether starting it counts as a recovery.
   bool is_recovery = false;
-  /// Whether the nodes list all their records, and not only those of the tick before `start_tick_count`.
+  /// Whether it may restore an earlier tick than the one before `start_tick_count`.
   bool needs_inventory = false;
   /// As in CoordinatorConfig.
   Tick max_rollback_tick_count = 0;

@@ -117,6 +117,7 @@ bool RunDriver::can_skip_ticks() const {
   if (is_extending_) {
     const auto is_restorable = [&](Tick tick_count) {
       return tick + kMinSkippedTickCount < tick_count &&
+             archive_.get_history().get_retention().has_state(tick_count - 1) &&
              controller_->can_restore_tick(repairer.get_catalog(), tick_count - 1);
     };
     return is_restorable(committer_.get_durable_tick_count()) ||
@@ -174,9 +175,15 @@ void RunDriver::choose_goal() {
   const std::vector<TickRange>& lost_ticks = repairer.get_audit().lost_ticks;
   if (lost_ticks.empty()) return end_run("");
   if (refills_->is_effective()) return refills_->start_round(tick_count, true);
-  spdlog::warn("ticks {} to {} of run {:016x} have lost records; recomputing them",
-               lost_ticks.front().first_tick, lost_ticks.front().last_tick, archive_.get_run());
-  start_generation(lost_ticks.front().first_tick, lost_ticks.front().last_tick);
+  TickRange ticks = lost_ticks.front();
+  // A retained tick is recomputed from the previous one, so one generation covers consecutive ones.
+  for (const TickRange& range : std::span(lost_ticks).subspan(1)) {
+    if (history.get_retention().find_stored_tick(range.first_tick - 1) > ticks.last_tick) break;
+    ticks.last_tick = range.last_tick;
+  }
+  spdlog::warn("ticks {} to {} of run {:016x} have lost records; recomputing them", ticks.first_tick,
+               ticks.last_tick, archive_.get_run());
+  start_generation(ticks.first_tick, ticks.last_tick);
 }
 
 void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
@@ -194,14 +201,14 @@ void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
     is_completed_ = is_final || tick_count > last_tick;
     if (is_completed_) return;
     examined_audit_number_ = archive_.get_repairer().get_audit_number();
-    // A fork of a thinned tick recomputes the ticks since the retained one, which must have their stored
-    // digests.
+    // After a thinned tick, the generation recomputes the ticks since the retained one, which must have their
+    // stored digests.
     const Tick stored_count =
         tick_count > 0 ? archive_.get_history().get_retention().find_stored_tick(tick_count - 1) + 1 : 0;
     controller_ = std::make_unique<GenerationController>(
         environment_, node_client_, archive_, planner_, allocated_nodes_, generation,
-        GenerationGoal{is_extending_ ? stored_count : tick_count, last_tick, has_started_generation_,
-                       needs_inventory_, max_rollback_tick_count_, is_revoked_},
+        GenerationGoal{stored_count, last_tick, has_started_generation_, needs_inventory_,
+                       max_rollback_tick_count_, is_revoked_},
         [this](const GenerationEnd& end) { handle_generation_end(end); });
   }));
 }

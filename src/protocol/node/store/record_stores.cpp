@@ -104,12 +104,30 @@ std::shared_ptr<SegmentStore> RecordStores::get_own_store(RunId run) {
   return stores.front();
 }
 
-wire::Spans RecordStores::list_spans(const Lineage& lineage, Tick first_tick) {
-  std::vector<RecordSpan> spans;
+Generation RecordStores::get_max_generation(const Lineage& lineage) {
+  Generation generation{};
   for (const auto& store : get_lineage_stores(lineage))
-    std::ranges::copy(store->list_spans(), std::back_inserter(spans));
-  std::erase_if(spans, [first_tick](const RecordSpan& span) { return span.last_tick < first_tick; });
-  return compress_spans(spans);
+    generation = std::max(generation, store->get_max_generation());
+  return generation;
+}
+
+void RecordStores::list_spans(const wire::InventoryRequest& request, wire::Inventory& inventory) {
+  const Retention retention{.interval_ticks = request.retention_interval_ticks(),
+                            .thinned_tick_count = request.thinned_tick_count()};
+  std::vector<RecordSpan> spans;
+  Tick tick_count = request.has_tick_count() ? request.tick_count() : kNoTick;
+  for (int index = 0; index < request.lineage_size() && request.first_tick() < tick_count; ++index) {
+    const TickRange ticks{request.first_tick(), tick_count == kNoTick ? kNoTick : tick_count - 1};
+    const auto stores = get_run_stores(request.lineage(index));
+    for (const auto& store : stores)
+      std::ranges::copy(join_retained_spans(store->list_spans(ticks), retention), std::back_inserter(spans));
+    if (index == 0 && !stores.empty()) {
+      *inventory.mutable_repair_spans() =
+          compress_spans(join_retained_spans(stores.front()->list_repair_spans(ticks), retention));
+    }
+    if (request.has_ancestor_tick_count()) tick_count = std::min(tick_count, request.ancestor_tick_count());
+  }
+  *inventory.mutable_spans() = compress_spans(spans);
 }
 
 wire::Spans RecordStores::list_tick_records(const Lineage& lineage, const wire::StoredTick& tick) {
@@ -147,15 +165,11 @@ Bytes RecordStores::read_inventory(const wire::InventoryRequest& request) {
 
 wire::Inventory RecordStores::build_inventory(const wire::InventoryRequest& request) {
   wire::Inventory inventory;
-  *inventory.mutable_spans() = request.has_expected_tick()
-                                   ? list_tick_records(request.lineage(), request.expected_tick())
-                                   : list_spans(request.lineage(), request.first_tick());
-  if (!request.has_expected_tick() && !request.lineage().empty()) {
-    if (const auto stores = get_run_stores(request.lineage(0)); !stores.empty()) {
-      for (const RecordSpan& span : stores.front()->list_repair_spans()) {
-        if (span.last_tick >= request.first_tick()) append_span(*inventory.mutable_repair_spans(), span);
-      }
-    }
+  inventory.set_max_generation(get_max_generation(request.lineage()));
+  if (request.has_expected_tick()) {
+    *inventory.mutable_spans() = list_tick_records(request.lineage(), request.expected_tick());
+  } else if (!request.lineage().empty()) {
+    list_spans(request, inventory);
     inventory.set_is_verified(std::ranges::all_of(get_lineage_stores(request.lineage()),
                                                   [this](const auto& store) { return is_verified(store); }));
   }

@@ -37,10 +37,10 @@ class RecordStores {
   bool is_verified(const std::shared_ptr<SegmentStore>& store);
   void mark_verified(const std::shared_ptr<SegmentStore>& store);
 
-  /// Omits the spans that end before `first_tick`.
-  wire::Spans list_spans(const Lineage& lineage, Tick first_tick = 0);
+  /// As in wire::Inventory.
+  Generation get_max_generation(const Lineage& lineage);
 
-  /// A span for each region with a record of `tick`. Unlike list_spans, it does not check their chains.
+  /// A span for each region with a record of `tick`. Unlike an inventory, it does not check their chains.
   wire::Spans list_tick_records(const Lineage& lineage, const wire::StoredTick& tick);
 
   /// A serialized wire::Inventory.
@@ -81,6 +81,8 @@ class RecordStores {
  private:
   /// Empty for a removed run.
   std::vector<std::shared_ptr<SegmentStore>> get_run_stores(RunId run);
+  /// Sets the spans and the repair spans of `inventory`.
+  void list_spans(const wire::InventoryRequest& request, wire::Inventory& inventory);
   wire::Inventory build_inventory(const wire::InventoryRequest& request);
   /// A process that was killed may have left frames in the page cache only, which must not count as copies.
   /// Returns whether `directory` has segments.
