@@ -118,18 +118,21 @@ void Crossings::add_narrow_entry(uint32_t path, uint32_t section, int32_t distan
   const auto is_body_inside = [&](int32_t along_mm) {
     return is_in_section(section, paths_.get_sweeps(path).front().compute_point(along_mm));
   };
+  const bool has_phase = is_vehicle_phase(tables_->narrow_sections.sections[section], tick_);
   if (distance_mm == 0) {
     if (vehicle.is_driving()) claim.is_in_section |= is_body_inside(0);
-    if (!vehicle.is_driving() && vehicle.stage != VehicleStage::kPendingBirth) claim.birth_section = section;
-    if (vehicle.stall > 0 ||
-        std::ranges::any_of(std::array{-vehicle.length_mm / 2, 0, vehicle.length_mm / 2}, is_body_inside))
+    const bool is_waiting = !vehicle.is_driving() && vehicle.stage != VehicleStage::kPendingBirth;
+    if (is_waiting) claim.birth_section = section;
+    if (is_waiting ? has_phase
+                   : vehicle.stall > 0 ||
+                         std::ranges::any_of(std::array{-vehicle.length_mm / 2, 0, vehicle.length_mm / 2},
+                                             is_body_inside))
       narrow_claims_.close_section(section);
   }
   if (vehicle.step_mm > 0 && distance_mm <= claim.braking_mm) narrow_claims_.close_section(section);
   if (distance_mm <= kLaneClaimMm && vehicle.stall >= kClaimStallSeconds)
     narrow_claims_.clear_section(section);
-  if (distance_mm <= claim.braking_mm + kLaneClaimMm &&
-      is_vehicle_phase(tables_->narrow_sections.sections[section], tick_)) {
+  if (distance_mm <= claim.braking_mm + kLaneClaimMm && has_phase) {
     narrow_claims_.close_section(section);
     claim.priority_section = section;
   }

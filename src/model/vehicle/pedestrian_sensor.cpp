@@ -64,16 +64,12 @@ class PedestrianSensor::PathScan {
         distance_mm == 0 && !is_insertion() &&
         project_on_section(tables_.narrow_sections, section, sweeps_.front().compute_point(0)).is_inside();
     sighting_.is_in_section |= is_inside;
-    has_priority_ |= is_inside || is_vehicle_phase(tables_.narrow_sections.sections[section], tick_);
+    const bool has_phase = is_vehicle_phase(tables_.narrow_sections.sections[section], tick_);
+    has_priority_ |= is_inside || has_phase;
     if (!use.has_pedestrian && !use.has_waiting_pedestrian) return;
     sighting_.is_lane_occupied |= distance_mm <= kLaneClaimMm;
     if (is_inside) return;
-    // Unless it has closed the section already, the waiting pedestrian can enter in this step.
-    const bool is_yielding =
-        distance_mm == 0
-            ? vehicle_.stall == 0 && (is_insertion() || (vehicle_.step_mm == 0 && !has_priority_))
-            : can_yield(distance_mm);
-    if (!use.has_pedestrian && !is_yielding) return;
+    if (!use.has_pedestrian && !is_yielding_to_waiting(distance_mm, has_phase)) return;
     sighting_.is_body_occupied |= distance_mm == 0 && is_insertion();
     stop_before_contact(distance_mm);
   }
@@ -87,10 +83,22 @@ class PedestrianSensor::PathScan {
     limit_step(vehicle_.step_mm == 0 && contact_mm <= kLaneClaimMm ? 0 : compute_stop_step_mm(contact_mm));
   }
 
-  /// Whether the vehicle has no priority, and can stop before `contact_mm` without hard braking.
-  bool can_yield(int32_t contact_mm) const {
-    return contact_mm > compute_braking_distance_mm(vehicle_.step_mm) && !has_priority_ &&
+  /// Whether the vehicle can stop before `contact_mm` without hard braking.
+  bool can_stop(int32_t contact_mm) const {
+    return contact_mm > compute_braking_distance_mm(vehicle_.step_mm) &&
            compute_stop_step_mm(contact_mm) >= vehicle_.step_mm - kDecisionDecelerationMm;
+  }
+
+  bool can_yield(int32_t contact_mm) const { return !has_priority_ && can_stop(contact_mm); }
+
+  /// Whether it stays out of a section at `distance_mm` for a pedestrian who waits to enter. Only the phase
+  /// gives priority: with its claim, each vehicle would enter before its leader has left, and the section
+  /// never empty.
+  bool is_yielding_to_waiting(int32_t distance_mm, bool has_phase) const {
+    if (distance_mm > 0) return !has_phase && can_stop(distance_mm);
+    // Unless it has closed the section already, the waiting pedestrian can enter in this step.
+    if (is_insertion()) return vehicle_.stall == 0 || !has_phase;
+    return vehicle_.stall == 0 && vehicle_.step_mm == 0 && !has_priority_;
   }
 
   /// For a pedestrian in the lane: false if it stands, walks along the lane or walks out of it.
