@@ -28,8 +28,15 @@ struct NarrowSection {
   uint32_t axis_count = 0;
 };
 
+/// A part of a section at which a path leads across the lane, so that pedestrians can step aside there.
+struct NarrowCrossing {
+  uint32_t section = 0;
+  LaneSegment axis;
+};
+
 inline constexpr std::string_view kNarrowSectionsSection = "road.narrow.sections";
 inline constexpr std::string_view kNarrowAxesSection = "road.narrow.axes";
+inline constexpr std::string_view kNarrowCrossingsSection = "road.narrow.crossings";
 inline constexpr std::string_view kNarrowSpansSection = "road.narrow.spans";
 
 /// Views of the narrow sections of a world file.
@@ -37,10 +44,13 @@ struct NarrowSections {
   explicit NarrowSections(const WorldFile& file)
       : sections(file.get_section<NarrowSection>(kNarrowSectionsSection)),
         axes(file.get_section<LaneSegment>(kNarrowAxesSection)),
+        crossings(file.get_section<NarrowCrossing>(kNarrowCrossingsSection)),
         spans(file.get_section<NarrowSpan>(kNarrowSpansSection)) {}
 
   std::span<const NarrowSection> sections;
   std::span<const LaneSegment> axes;
+  /// Sorted by section.
+  std::span<const NarrowCrossing> crossings;
   /// Sorted by segment.
   std::span<const NarrowSpan> spans;
 };

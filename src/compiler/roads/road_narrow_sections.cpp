@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <utility>
 #include <vector>
 
 #include "compiler/disjoint_sets.h"
+#include "spatial/plane.h"
 #include "spatial/plane_geometry.h"
 #include "world/narrow_sections.h"
 
@@ -22,6 +24,8 @@ constexpr int32_t kSamplesPerQuery = 64;
 constexpr int32_t kMinNarrowLengthMm = 1500;
 /// The margin before a section, in which its pedestrians step aside.
 constexpr int32_t kSectionMarginMm = kVehicleSpacingMm;
+/// A path across a lane is a crossing if it leads this far from the lane's middle on both sides.
+constexpr int32_t kCrossingDepthMm = 5000;
 
 /// A part of the path `lane`, which is a lane, or the lane count plus a turn.
 struct LaneInterval {
@@ -32,6 +36,11 @@ struct LaneInterval {
   uint32_t source = 0;
 
   auto operator<=>(const LaneInterval&) const = default;
+};
+
+struct NarrowPart : LaneInterval {
+  /// The axes of its gaps that are crossings.
+  std::vector<LaneSegment> crossings;
 };
 
 RoadSlice get_path_segments(const RoadNetwork& network, uint32_t lane) {
@@ -172,8 +181,48 @@ void visit_axes(const RoadNetwork& network, const LaneInterval& interval, auto&&
   }
 }
 
-std::vector<LaneInterval> find_narrow_parts(const World& world, BoundaryFinder& finder,
-                                            const RoadNetwork& network, uint32_t lane) {
+/// Whether no boundary meets the line from `origin`'s start to `end_mm`, which is ahead of and to the left of
+/// it.
+bool is_line_free(BoundaryFinder& finder, const LaneSegment& origin, FloatVector end_mm) {
+  const auto convert_point = [&](const Point2& point) {
+    return FloatVector{origin.compute_along_mm({point.x, point.y}),
+                       origin.compute_lateral_mm({point.x, point.y})};
+  };
+  bool is_free = true;
+  finder.visit_boundaries(origin.compute_box(2 * kCrossingDepthMm), [&](const Edge& edge) {
+    const FloatVector first = convert_point(edge.start);
+    const FloatVector second = convert_point(edge.end);
+    is_free &= compute_cross(end_mm, first) * compute_cross(end_mm, second) > 0 ||
+               compute_cross(first, second) * compute_cross(first - end_mm, second - end_mm) > 0;
+  });
+  return is_free;
+}
+
+/// The straight axis of the part of `path` between two narrow samples, if it is a crossing.
+std::optional<LaneSegment> find_crossing_axis(BoundaryFinder& finder, LanePath path, int32_t begin_mm,
+                                              int32_t end_mm) {
+  // The lines are at up to 50 degrees from the perpendicular.
+  constexpr int kMaxSlopeStep = 12;
+  constexpr float kSlopePerStep = 0.1F;
+  const int32_t middle_mm = std::midpoint(begin_mm, end_mm);
+  LaneSegment axis = clip_segment(path[find_segment(path, middle_mm)], middle_mm, middle_mm);
+  for (const float side : {-1.0F, 1.0F}) {
+    const auto is_free = [&](int step) {
+      return is_line_free(finder, axis,
+                          FloatVector{kSlopePerStep * static_cast<float>(step), side} * kCrossingDepthMm);
+    };
+    if (std::ranges::none_of(std::views::iota(-kMaxSlopeStep, kMaxSlopeStep + 1), is_free))
+      return std::nullopt;
+  }
+  // A wall ends somewhere between two samples, and nobody may wait behind it.
+  axis.start = axis.compute_point(begin_mm + kSampleSpacingMm);
+  axis.offset_mm = begin_mm + kSampleSpacingMm;
+  axis.length_mm = end_mm - begin_mm - 2 * kSampleSpacingMm;
+  return axis;
+}
+
+std::vector<NarrowPart> find_narrow_parts(const World& world, BoundaryFinder& finder,
+                                          const RoadNetwork& network, uint32_t lane) {
   constexpr int32_t kQueryLengthMm = kSamplesPerQuery * kSampleSpacingMm;
   const auto radius_mm = static_cast<int32_t>(world.get_header().max_radius_mm);
   std::vector<int32_t> offsets_mm;
@@ -184,15 +233,19 @@ std::vector<LaneInterval> find_narrow_parts(const World& world, BoundaryFinder& 
                             kNarrowRadiusMm + radius_mm, offsets_mm);
     }
   }
-  std::vector<LaneInterval> parts;
+  std::vector<NarrowPart> parts;
   for (size_t first = 0, last = 0; last < offsets_mm.size(); ++last) {
     if (last + 1 < offsets_mm.size() && offsets_mm[last + 1] - offsets_mm[last] <= kMinNarrowLengthMm)
       continue;
     const int32_t begin_mm = offsets_mm[std::exchange(first, last + 1)];
     if (offsets_mm[last] - begin_mm < kMinNarrowLengthMm) continue;
     // A short gap has room for only a few pedestrians.
-    if (parts.empty() || begin_mm - parts.back().end_mm > 2 * kSectionMarginMm)
-      parts.push_back({lane, begin_mm});
+    if (parts.empty() || begin_mm - parts.back().end_mm > 2 * kSectionMarginMm) {
+      parts.push_back({{lane, begin_mm}});
+    } else if (const auto axis =
+                   find_crossing_axis(finder, get_lane_path(network, lane), parts.back().end_mm, begin_mm)) {
+      parts.back().crossings.push_back(*axis);
+    }
     parts.back().end_mm = offsets_mm[last];
   }
   return parts;
@@ -257,29 +310,28 @@ std::vector<LaneInterval> merge_intervals(std::vector<LaneInterval> intervals, D
 }
 
 /// The source of each is its own index.
-std::vector<LaneInterval> list_narrow_parts(const World& world, const RoadNetwork& network,
-                                            ThreadPool& pool) {
+std::vector<NarrowPart> list_narrow_parts(const World& world, const RoadNetwork& network, ThreadPool& pool) {
   if (world.get_header().max_radius_mm == 0 || network.lanes.empty()) return {};
   const std::vector<bool> is_used = find_used_cells(world);
   constexpr size_t kLanesPerTask = 256;
   const size_t lane_count = network.lanes.size() + network.turns.size();
-  std::vector<std::vector<LaneInterval>> lane_parts(lane_count);
+  std::vector<std::vector<NarrowPart>> lane_parts(lane_count);
   pool.run_loop(lane_count / kLanesPerTask + 1, [&](size_t task, size_t) {
     BoundaryFinder finder(world.get_mesh(), is_used);
     for (size_t lane = task * kLanesPerTask; lane < std::min((task + 1) * kLanesPerTask, lane_count); ++lane)
       lane_parts[lane] = find_narrow_parts(world, finder, network, lane);
   });
-  std::vector<LaneInterval> parts;
-  for (LaneInterval part : lane_parts | std::views::join) {
+  std::vector<NarrowPart> parts;
+  for (NarrowPart& part : lane_parts | std::views::join) {
     part.source = parts.size();
-    parts.push_back(part);
+    parts.push_back(std::move(part));
   }
   return parts;
 }
 
 /// Where a vehicle is on one of `parts`, overlaps one, or is within the margin of either.
 std::vector<LaneInterval> list_vehicle_intervals(const RoadNetwork& network,
-                                                 std::span<const LaneInterval> parts, ThreadPool& pool) {
+                                                 std::span<const NarrowPart> parts, ThreadPool& pool) {
   const size_t lane_count = network.lanes.size();
   const auto get_junction = [&](size_t turn) {
     return network.get_street(network.turns[turn].from_lane).end_junction;
@@ -305,7 +357,7 @@ std::vector<LaneInterval> list_vehicle_intervals(const RoadNetwork& network,
 
 void add_narrow_sections(const World& world, const RoadNetwork& network, ThreadPool& pool,
                          WorldFileWriter& writer) {
-  std::vector<LaneInterval> parts = list_narrow_parts(world, network, pool);
+  std::vector<NarrowPart> parts = list_narrow_parts(world, network, pool);
   DisjointSets sources(parts.size());
   const std::vector<LaneInterval> intervals =
       merge_intervals(list_vehicle_intervals(network, parts, pool), sources);
@@ -314,7 +366,9 @@ void add_narrow_sections(const World& world, const RoadNetwork& network, ThreadP
   std::ranges::stable_sort(parts, {}, [&](const LaneInterval& part) { return source_sections[part.source]; });
   std::vector<NarrowSection> sections;
   std::vector<LaneSegment> axes;
-  for (const LaneInterval& part : parts) {
+  std::vector<NarrowCrossing> crossings;
+  for (const NarrowPart& part : parts) {
+    for (const LaneSegment& axis : part.crossings) crossings.push_back({source_sections[part.source], axis});
     if (source_sections[part.source] == sections.size())
       sections.push_back({.first_axis = static_cast<uint32_t>(axes.size())});
     visit_axes(network, part, [&](uint32_t, const LaneSegment& axis) { axes.push_back(axis); });
@@ -332,6 +386,7 @@ void add_narrow_sections(const World& world, const RoadNetwork& network, ThreadP
   std::ranges::stable_sort(spans, {}, &NarrowSpan::segment);
   writer.add_section(kNarrowSectionsSection, sections);
   writer.add_section(kNarrowAxesSection, axes);
+  writer.add_section(kNarrowCrossingsSection, crossings);
   writer.add_section(kNarrowSpansSection, spans);
 }
 

@@ -150,7 +150,7 @@ void BlockStepper::slide_along_vehicles() {
   for (LaneSet lanes = traffic_lanes_; lanes != 0; lanes &= lanes - 1) {
     const size_t simd_lane = std::countr_zero(lanes);
     FloatVector step = {block_.proposed_step_x[simd_lane], block_.proposed_step_y[simd_lane]};
-    traffic_.slide_step(block_.agents[simd_lane]->position, step);
+    traffic_.slide_step(*block_.agents[simd_lane], step);
     if (step.x == block_.proposed_step_x[simd_lane] && step.y == block_.proposed_step_y[simd_lane]) continue;
     block_.proposed_step_x[simd_lane] = step.x;
     block_.proposed_step_y[simd_lane] = step.y;
@@ -266,7 +266,7 @@ bool BlockStepper::try_move(size_t simd_lane, const Point3& position, uint32_t c
   const bool is_wide = is_classified ? has_lane(block_.road_lanes, simd_lane)
                                      : vehicles_.has_lanes() && vehicles_.is_on_lanes(position);
   const bool may_meet_traffic = agent.is_wide() ? !is_flat || has_lane(traffic_lanes_, simd_lane) : is_wide;
-  if (may_meet_traffic && !traffic_.is_step_allowed(agent.position, position)) return false;
+  if (may_meet_traffic && !traffic_.is_step_allowed(agent, position)) return false;
   agent.position = position;
   agent.location = cell;
   agent.flags = (agent.flags & ~Entity::kWideFlag) | (is_wide ? Entity::kWideFlag : 0);

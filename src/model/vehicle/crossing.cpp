@@ -122,14 +122,16 @@ void Crossings::add_narrow_entry(uint32_t path, uint32_t section, int32_t distan
   if (distance_mm == 0) {
     if (vehicle.is_driving()) claim.is_in_section |= is_body_inside(0);
     const bool is_waiting = !vehicle.is_driving() && vehicle.stage != VehicleStage::kPendingBirth;
-    if (is_waiting) claim.birth_section = section;
-    if (is_waiting ? has_phase
-                   : vehicle.stall > 0 ||
-                         std::ranges::any_of(std::array{-vehicle.length_mm / 2, 0, vehicle.length_mm / 2},
-                                             is_body_inside))
-      narrow_claims_.close_section(section);
+    if (is_waiting) {
+      claim.birth_section = section;
+      if (has_phase) narrow_claims_.close_section(section);
+    } else if (vehicle.stall > 0 ||
+               std::ranges::any_of(std::array{-vehicle.length_mm / 2, 0, vehicle.length_mm / 2},
+                                   is_body_inside)) {
+      narrow_claims_.occupy_section(section);
+    }
   }
-  if (vehicle.step_mm > 0 && distance_mm <= claim.braking_mm) narrow_claims_.close_section(section);
+  if (vehicle.step_mm > 0 && distance_mm <= claim.braking_mm) narrow_claims_.occupy_section(section);
   if (distance_mm <= kLaneClaimMm && vehicle.stall >= kClaimStallSeconds)
     narrow_claims_.clear_section(section);
   if (distance_mm <= claim.braking_mm + kLaneClaimMm && has_phase) {
@@ -170,27 +172,28 @@ bool Crossings::is_beside(const Conflict& conflict, const Point3& position) cons
          static_cast<float>(tables_->body_profile.half_width_mm);
 }
 
-bool Crossings::is_step_allowed(const Point3& from, const Point3& to) const {
+bool Crossings::is_step_allowed(const Point3& from, const Point3& to, FloatVector direction) const {
   // A deciding vehicle does not see a pedestrian above or below the footprint.
   if (from.z != to.z && is_decision_tick(tick_) && !tables_->footprint.contains(from) &&
       tables_->footprint.contains({from.x, from.y, to.z}))
     return false;
   return find_violation(from, to).claim == nullptr &&
          (!narrow_claims_.has_closed_section() || is_near_deadlock(from) ||
-          !narrow_claims_.find_closed_boundary(from, to));
+          !narrow_claims_.find_closed_boundary(from, to, direction));
 }
 
 bool Crossings::is_birth_allowed(const Point3& position) const {
   // A deciding vehicle does not see a birth.
   return !is_decision_tick(tick_) &&
-         is_step_allowed({position.x, position.y, position.z + 2 * kMaxCoordinateMm}, position);
+         is_step_allowed({position.x, position.y, position.z + 2 * kMaxCoordinateMm}, position, {});
 }
 
-void Crossings::slide_step(const Point3& position, FloatVector& step_mm) const {
+void Crossings::slide_step(const Point3& position, FloatVector direction, FloatVector& step_mm) const {
   // Keeps a rounded step from entering the space that it slides along.
   constexpr float kRetreatMm = 3;
   if (narrow_claims_.has_closed_section() && !is_near_deadlock(position)) {
-    if (const auto normal = narrow_claims_.find_closed_boundary(position, add_step(position, step_mm)))
+    if (const auto normal =
+            narrow_claims_.find_closed_boundary(position, add_step(position, step_mm), direction))
       step_mm = step_mm + *normal * (kRetreatMm - compute_dot(step_mm, *normal));
   }
   const Conflict violation = find_violation(position, add_step(position, step_mm));
@@ -254,6 +257,11 @@ bool Crossings::steer_pedestrian(const Entity& pedestrian, FloatVector& directio
     const auto escape = narrow_claims_.find_escape_direction(pedestrian.position, tick_);
     direction = escape.value_or(direction);
     return escape.has_value();
+  }
+  if (const auto steered = narrow_claims_.steer_at_crossing(pedestrian.position, direction);
+      steered && !is_near_deadlock(pedestrian.position)) {
+    direction = *steered;
+    return true;
   }
   const Conflict obstacle =
       find_violation(pedestrian.position, add_step(pedestrian.position, direction * kDetourRangeMm));

@@ -22,8 +22,8 @@ class Crossings {
   /// See VehicleStep.
   const TrafficFilter& get_filter() const { return filter_; }
   bool steer_pedestrian(const Entity& pedestrian, FloatVector& direction) const;
-  void slide_step(const Point3& position, FloatVector& step_mm) const;
-  bool is_step_allowed(const Point3& from, const Point3& to) const;
+  void slide_step(const Point3& position, FloatVector direction, FloatVector& step_mm) const;
+  bool is_step_allowed(const Point3& from, const Point3& to, FloatVector direction) const;
   bool is_birth_allowed(const Point3& position) const;
   bool select_retreats(const Box2& box);
   std::optional<Point2> find_retreat_origin(const Point3& position, FloatVector direction) const;

@@ -157,7 +157,8 @@ PedestrianSensor::SectionUse PedestrianSensor::find_section_use(uint32_t section
         if (use.has_pedestrian) return;
         const NarrowProjection projection =
             project_on_section(tables_->narrow_sections, section, pedestrian.position);
-        use.has_pedestrian = projection.is_inside();
+        use.has_pedestrian = projection.is_inside() &&
+                             find_crossing(tables_->narrow_sections, section, pedestrian.position) == nullptr;
         use.has_waiting_pedestrian |= is_under_way(pedestrian, tick_) &&
                                       projection.distance_mm <= kNarrowRadiusMm + kSectionWaitingRangeMm;
       });

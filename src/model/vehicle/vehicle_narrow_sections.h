@@ -16,6 +16,8 @@
 //   that is about to enter;
 // - a pedestrian does not enter a section that a vehicle is in, or can no longer stop before;
 // - in the vehicles' phase, no vehicle yields, and no pedestrian enters a section that a vehicle is near.
+// The crossings of a section are exempt while vehicles occupy it: pedestrians walk across there, and no
+// further.
 
 namespace throng {
 
@@ -31,6 +33,10 @@ struct NarrowProjection {
 };
 
 NarrowProjection project_on_section(const NarrowSections& sections, uint32_t section, const Point3& position);
+
+/// The axis of a crossing of `section` that `position` is beside, within `range_mm`; or null.
+const LaneSegment* find_crossing(const NarrowSections& sections, uint32_t section, const Point3& position,
+                                 float range_mm = kNarrowRadiusMm);
 
 /// Whether vehicles have priority in `section`. The sides alternate, in phases in which it can empty.
 bool is_vehicle_phase(const NarrowSection& section, Tick tick);
@@ -60,8 +66,13 @@ class NarrowSectionClaims {
   /// Removes all claims. `sections` must stay valid until the next call.
   void reset_claims(const NarrowSections& sections);
 
-  /// No pedestrian enters `section`.
+  /// No pedestrian enters `section`, unless it is occupied too.
   void close_section(uint32_t section) { add_section(closed_sections_, section); }
+  /// Pedestrians enter `section` only to walk across it at a crossing.
+  void occupy_section(uint32_t section) {
+    close_section(section);
+    add_section(occupied_sections_, section);
+  }
   /// Standing pedestrians leave `section`.
   void clear_section(uint32_t section) { add_section(cleared_sections_, section); }
 
@@ -74,8 +85,14 @@ class NarrowSectionClaims {
     }
   }
 
-  /// If the step enters a closed section: the unit vector from the section's axis towards `to`.
-  std::optional<FloatVector> find_closed_boundary(const Point3& from, const Point3& to) const;
+  /// If the step enters a closed part of a section: the unit vector out of that part. `direction` is that of
+  /// the pedestrian's route.
+  std::optional<FloatVector> find_closed_boundary(const Point3& from, const Point3& to,
+                                                  FloatVector direction) const;
+
+  /// At a crossing of an occupied section: the direction out of the lane if `direction` does not lead across
+  /// it, or away from a corner before the lane if it does.
+  std::optional<FloatVector> steer_at_crossing(const Point3& position, FloatVector direction) const;
 
   /// If `position` is in a cleared section: the direction in which a standing pedestrian looks for a way out.
   std::optional<FloatVector> find_escape_direction(const Point3& position, Tick tick) const;
@@ -86,6 +103,7 @@ class NarrowSectionClaims {
   const NarrowSections* sections_ = nullptr;
   /// Ascending.
   std::vector<uint32_t> closed_sections_;
+  std::vector<uint32_t> occupied_sections_;
   std::vector<uint32_t> cleared_sections_;
 };
 

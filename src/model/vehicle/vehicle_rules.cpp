@@ -131,12 +131,13 @@ std::optional<Point2> VehicleStep::find_retreat_origin(const Point3& position, F
   return state_->ensure_crossings().find_retreat_origin(position, direction);
 }
 
-void VehicleStep::slide_step(const Point3& position, FloatVector& step_mm) const {
-  state_->ensure_crossings().slide_step(position, step_mm);
+void VehicleStep::slide_step(const Entity& pedestrian, FloatVector& step_mm) const {
+  state_->ensure_crossings().slide_step(pedestrian.position, get_heading_vector(pedestrian.heading), step_mm);
 }
 
-bool VehicleStep::is_step_allowed(const Point3& from, const Point3& to) const {
-  return state_->ensure_crossings().is_step_allowed(from, to);
+bool VehicleStep::is_step_allowed(const Entity& pedestrian, const Point3& to) const {
+  return state_->ensure_crossings().is_step_allowed(pedestrian.position, to,
+                                                    get_heading_vector(pedestrian.heading));
 }
 
 bool VehicleStep::is_birth_allowed(const Point3& position) const {

@@ -99,10 +99,10 @@ class VehicleStep {
 
   /// For a wide pedestrian, before collision tests: removes the part of `step_mm` that enters a vehicle's
   /// space, so that the pedestrian slides along it.
-  void slide_step(const Point3& position, FloatVector& step_mm) const;
+  void slide_step(const Entity& pedestrian, FloatVector& step_mm) const;
 
-  /// For a pedestrian that is wide before or after its final step: if false, it must stay at `from`.
-  bool is_step_allowed(const Point3& from, const Point3& to) const;
+  /// For a pedestrian that is wide before or after its final step: if false, it must stay where it is.
+  bool is_step_allowed(const Entity& pedestrian, const Point3& to) const;
 
   /// For a pedestrian birth on lanes: if false, the birth must be delayed.
   bool is_birth_allowed(const Point3& position) const;

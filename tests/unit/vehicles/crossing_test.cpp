@@ -215,16 +215,17 @@ vehicles: [{{id: cars, count: 30, from: [{0}, 0], to: [{1}, 0], start: 30, end: 
 }
 
 /// When the last of 10 pedestrians leaves, in seconds. From `start_time`, they cross a narrow street of 300 m
-/// on a path in its middle, while a car starts at `origin_x` every 10 s. Their phase lasts until 650 s.
-Tick measure_narrow_crossing_seconds(int origin_x, int start_time) {
+/// on a path in its middle, while a car starts at `origin_x` every `period_seconds`. Their phase lasts until
+/// 650 s.
+Tick measure_narrow_crossing_seconds(int origin_x, int start_time, int period_seconds) {
   TrafficRun run(fmt::format(R"yaml(
 levels: [{{id: ground, walkable: 'POLYGON ((-150 -1.75, -2 -1.75, -2 -20, 2 -20, 2 -1.75, 150 -1.75, 150 1.75, 2 1.75, 2 20, -2 20, -2 1.75, -150 1.75, -150 -1.75))'}}]
 exits: [{{id: exit, area: 'POLYGON ((-2 19, 2 19, 2 20, -2 20, -2 19))'}}]
 sources: [{{id: walkers, area: 'POLYGON ((-2 -20, 2 -20, 2 -15, -2 -15, -2 -20))', count: 10, start: {1}, end: {2}}}]
 roads: [{{id: road, line: [[-300, 0], [200, 0]], oneway: true}}]
-vehicles: [{{id: cars, count: 140, from: [{0}, 0], to: [200, 0], end: 1400}}]
+vehicles: [{{id: cars, count: {3}, from: [{0}, 0], to: [200, 0], end: 1400}}]
 )yaml",
-                             origin_x, start_time, start_time + 10));
+                             origin_x, start_time, start_time + 10, 1400 / period_seconds));
   run.enable_isolation_check(97);
   Tick last_tick = 0;
   run.run_to_end([&](const Entity& agent) {
@@ -237,7 +238,12 @@ vehicles: [{{id: cars, count: 140, from: [{0}, 0], to: [200, 0], end: 1400}}]
 // The cars before them leave the street within 22 s, and the walk of 40 m takes up to 50 s.
 TEST(Crossings, ANarrowSectionEmptiesForPedestriansInTheirPhase) {
   for (const int origin_x : {-300, -130})
-    EXPECT_LT(measure_narrow_crossing_seconds(origin_x, 50), 60 + 22 + 50) << "origin_x " << origin_x;
+    EXPECT_LT(measure_narrow_crossing_seconds(origin_x, 50, 2), 60 + 22 + 50) << "origin_x " << origin_x;
+}
+
+TEST(Crossings, PedestriansCrossANarrowSectionBetweenVehiclesInTheVehiclesPhase) {
+  for (const int origin_x : {-300, -130})
+    EXPECT_LT(measure_narrow_crossing_seconds(origin_x, 700, 10), 710 + 60) << "origin_x " << origin_x;
 }
 
 // In these, vehicles that wait for each other at a junction close a strip of under 4 m.

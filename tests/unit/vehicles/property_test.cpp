@@ -124,6 +124,10 @@ TEST(VehicleProperties, NarrowStripsWithAGateAcrossTheRoadEmpty) {
   run_seeds(make_gated_strip_scenario, 20, 41);
 }
 
+TEST(VehicleProperties, NarrowStreetsWithCrossingsEmpty) {
+  run_seeds(make_narrow_crossing_scenario, 12, 41);
+}
+
 TEST(VehicleProperties, BlocksWithAnAlternatingGateEmpty) {
   run_seeds([](uint32_t seed) { return make_gate_scenario(seed, GateUse::kAlternating); }, 30, 7);
 }

@@ -325,6 +325,54 @@ std::string make_gated_strip_scenario(uint32_t seed) {
   return format_strip_scenario(seed, true);
 }
 
+std::string make_narrow_crossing_scenario(uint32_t seed) {
+  ScenarioText text(seed);
+  text.draw_orientation();
+  const double half_length = text.draw_number(20, 60);
+  const double half_width = text.draw_number(1.5, 1.85);
+  text.add_road({{-200, 0}, {200, 0}}, 1, true, text.draw_number(8, 14));
+  text.add_flow({text.draw_chance(0.2) ? 10 - half_length : -200, 0}, {200, 0}, 15 + text.draw_index(60),
+                300);
+  // Its middle is at `x` + `slope` * y.
+  const auto format_band = [&](double x, double half_span, double slope, double min_y, double max_y) {
+    std::vector<std::string> points;
+    for (const auto& [offset, y] : {std::pair(-half_span, min_y),
+                                    {half_span, min_y},
+                                    {half_span, max_y},
+                                    {-half_span, max_y},
+                                    {-half_span, min_y}})
+      points.push_back(
+          fmt::format("{:.3f}", fmt::join(text.rotate_position({x + offset + slope * y, y}), " ")));
+    return fmt::format("POLYGON (({}))", fmt::join(points, ", "));
+  };
+  std::vector<std::string> walkable = {format_band(0, half_length + 1, 0, -half_width, half_width)};
+  std::vector<std::string> ends;
+  for (const double x : {-half_length - 8, half_length + 8}) {
+    walkable.push_back(format_band(x, 8, 0, -9, 9));
+    ends.push_back(format_band(x, 8, 0, 6, 9));
+  }
+  for (uint32_t path = 0, path_count = 1 + text.draw_index(2); path < path_count; ++path) {
+    const double x = (path == 0 ? -1 : 1) * text.draw_number(6, half_length - 12);
+    const double half_span = text.draw_number(0.9, 2.5);
+    const double slope = text.draw_chance(0.5) ? 0 : text.draw_number(-0.4, 0.4);
+    walkable.push_back(format_band(x, half_span, slope, -20, 20));
+    ends.push_back(format_band(x, half_span, slope, -20, -16));
+    ends.push_back(format_band(x, half_span, slope, 16, 20));
+  }
+  std::string exits;
+  std::string sources;
+  for (size_t end = 0; end < ends.size(); ++end) {
+    exits += fmt::format("\n  - {{id: exit{}, area: '{}'}}", end, ends[end]);
+    const size_t exit =
+        text.draw_chance(0.6) ? end ^ 1 : (end + 1 + text.draw_index(ends.size() - 1)) % ends.size();
+    sources += fmt::format("\n  - {{id: source{}, area: '{}', count: {}, end: 300, exits: [exit{}]}}", end,
+                           ends[end], 1 + text.draw_index(end < 2 ? 4 : 25), exit);
+  }
+  return text.format_scenario(
+      fmt::format("levels: [{{id: ground, walkable: 'GEOMETRYCOLLECTION ({})'}}]\nexits:{}\nsources:{}\n",
+                  fmt::join(walkable, ", "), exits, sources));
+}
+
 std::string make_gate_scenario(uint32_t seed, GateUse use) {
   ScenarioText text(seed);
   const double west = -text.draw_number(30, 95);

@@ -39,6 +39,10 @@ std::string make_strip_scenario(uint32_t seed);
 /// The same with a door across the whole road, which closes and reopens.
 std::string make_gated_strip_scenario(uint32_t seed);
 
+/// A rotated street without sidewalks, and one or two paths across it. Pedestrians walk between the ends of
+/// all.
+std::string make_narrow_crossing_scenario(uint32_t seed);
+
 enum class GateUse : uint8_t { kAbsent, kOpen, kClosing, kAlternating };
 
 /// When the gate of GateUse::kClosing closes, in seconds.

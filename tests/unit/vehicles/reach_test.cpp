@@ -48,6 +48,10 @@ TEST(TrafficReach, HoldsInNarrowSections) {
   expect_traffic_rounds_equal_reference(make_strip_scenario, 8);
 }
 
+TEST(TrafficReach, HoldsAtTheCrossingsOfNarrowSections) {
+  expect_traffic_rounds_equal_reference(make_narrow_crossing_scenario, 4);
+}
+
 /// The number of differences in a crowded square after `reduce_range(ranges)`.
 template <typename Function>
 size_t count_traffic_control_differences(Function reduce_range) {
