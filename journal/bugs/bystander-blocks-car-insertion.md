@@ -1,8 +1,9 @@
-# A bystander can keep a car from re-entering
+# A bystander kept a car from appearing
 
-Open. A birth or a re-entry waits while a pedestrian is within one step of its body (`reach_profile`), which extends beyond its rear. Pedestrians step aside only within
-its claim (`lane_profile`), which does not. So one who stands just behind it, such as a trapped one, blocks it for as long as it stands there.
-
-It was seen with buses, for which `Crossings::evade_claims` now tests both profiles ([carriers.md](../carriers.md)). Cars run the same code without that test:
-in `KnownIssueTest.SomebodyWhoStandsJustBehindACarStepsAside`, a pedestrian 2.8 m behind a car's centre prevents its birth. At 2.6 m and at 3 m, the car appears.
-A rider of a shuttle blocks it for only 30 s. Removing the condition `is_bus()` there applies the fix to them, and changes the digests of runs in which cars and pedestrians meet.
+- **Found by** the developer of shuttles (a model), with buses ([carriers.md](../carriers.md)).
+- **Symptom.** A pedestrian who stood 2.8 to 2.95 m behind a car's centre prevented its birth or re-entry for as long as it stood there.
+- **Cause.** An insertion waits while a pedestrian is within one step of its body (`reach_profile`), which extends beyond its rear. Pedestrians stepped aside only within
+  its claim (`lane_profile`), which does not.
+- **Fix.** For a vehicle that is not driving yet, `Crossings::evade_claims` tests both profiles.
+- **Cost.** It changes the results of runs in which cars start among pedestrians.
+- **Test.** `Crossings.SomebodyWhoStandsJustBehindABirthStepsAside`, for 11 distances, of which four fail without the fix.

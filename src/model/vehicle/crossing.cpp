@@ -215,7 +215,12 @@ bool Crossings::evade_claims(const Point3& position, FloatVector& direction) con
     if (candidate.min_distance_mm > claim.evasion_mm || is_birth_suspended(claim, position) ||
         is_claim_suspended(claim, position))
       continue;
-    const Conflict conflict = {find_path_contact(candidate.sweeps, position, tables_->lane_profile), &claim};
+    Conflict conflict = {find_path_contact(candidate.sweeps, position, tables_->lane_profile), &claim};
+    // Whoever is within a step of the body keeps a vehicle from appearing, also behind its lane's claim.
+    if (!claim.vehicle->is_driving() && conflict.distance_mm > 0) {
+      const PathContact reach = find_path_contact(candidate.sweeps, position, tables_->reach_profile);
+      if (reach.distance_mm == 0) conflict = {reach, &claim};
+    }
     if (conflict.distance_mm <= claim.evasion_mm && conflict.precedes(nearest)) nearest = conflict;
   }
   if (nearest.claim == nullptr) return false;

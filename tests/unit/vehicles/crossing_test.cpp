@@ -256,6 +256,22 @@ TEST(Crossings, PedestriansThatVehiclesEncloseGetOut) {
   }
 }
 
+TEST(Crossings, SomebodyWhoStandsJustBehindABirthStepsAside) {
+  for (int distance_cm = 260; distance_cm <= 310; distance_cm += 5) {
+    TrafficRun run(fmt::format(R"yaml(
+levels: [{{id: ground, walkable: 'POLYGON ((-20 -8, 20 -8, 20 8, -20 8, -20 -8))'}}]
+exits: [{{id: exit, area: 'POLYGON ((-20 7, 20 7, 20 8, -20 8, -20 7))'}}]
+roads: [{{id: road, line: [[-60, 0], [130, 0]], oneway: true}}]
+vehicles: [{{id: car, count: 1, from: [0, 0], to: [130, 0]}}]
+groups: [{{id: bystander, positions: [[{}, 0]], start_delay: 1000}}]
+)yaml",
+                               distance_cm / -100.0));
+    run.enable_isolation_check(7);
+    run.advance_to(600);
+    EXPECT_EQ(run.count_unfinished(), 1) << distance_cm << " cm behind the centre";
+  }
+}
+
 // The origin is just beyond the only mouth of the strip.
 TEST(Crossings, AWaitingBirthDoesNotSealAStrip) {
   TrafficRun run(make_strip_scenario(117));
