@@ -25,6 +25,9 @@ constexpr double kMaxMinorMarginM = 50;
 constexpr double kMinCarriagewayCosine = 0.7;
 constexpr double kExitDepthM = 3;
 constexpr double kMinExitDepthM = 0.05;
+/// The same at a barrier that stops only cars. The walkable area may end there, and the exit needs room for a
+/// body.
+constexpr double kMinBollardExitDepthM = 0.45;
 constexpr double kMinRoadExitWidthM = 3.5;
 constexpr double kTerminalSideM = 2;
 constexpr double kMaxTerminalDistanceMm = 200'000;
@@ -73,7 +76,7 @@ class ExitChooser {
       : map_(map), parts_(parts) {
     for (const auto& [floor, pieces] : layout.floors) {
       for (const Polygon& barrier : pieces.barriers)
-        barriers_.push_back({find_interior_point({barrier}), floor});
+        barriers_.emplace_back(FloorPoint{find_interior_point({barrier}), floor}, kMinExitDepthM);
     }
     std::unordered_map<int64_t, Floor> node_floors;
     for (const WalkNode& node : network.nodes) node_floors[node.id] = node.floor;
@@ -86,7 +89,7 @@ class ExitChooser {
         way_points_.push_back({&way, i, has_floor ? floor->second : way.properties.floors.min});
         box_.add_point(way.points[i]);
         if (way.properties.road && map.get_node_properties(way.node_ids[i]).blocks_vehicles)
-          barriers_.push_back({way.points[i], way.properties.floors.min});
+          barriers_.emplace_back(FloorPoint{way.points[i], way.properties.floors.min}, kMinBollardExitDepthM);
         const int degree = way_points_.back().is_end() ? 1 : 2;
         degrees_[way.node_ids[i]] += degree;
         if (is_street) street_degrees_[way.node_ids[i]] += degree;
@@ -245,10 +248,10 @@ class ExitChooser {
   /// A rectangle of `reach_m` to each side of `pose`, which points inwards. It ends at the first barrier.
   Polygon make_exit_area(const Pose& pose, double reach_m, Floor floor) const {
     double depth_m = kExitDepthM;
-    for (const FloorPoint& barrier : barriers_) {
+    for (const auto& [barrier, min_depth_m] : barriers_) {
       const Vector2 offset = pose.convert_to_local(convert_to_vector(barrier.point));
       if (barrier.floor == floor && offset.x >= 0 && std::abs(offset.y) <= reach_m)
-        depth_m = std::clamp(offset.x, kMinExitDepthM, depth_m);
+        depth_m = std::min(std::max(offset.x, min_depth_m), depth_m);
     }
     return {round_to_millimetres(pose.make_rectangle(-kExitDepthM, -reach_m, depth_m, reach_m))};
   }
@@ -285,8 +288,9 @@ class ExitChooser {
   const PartGraph& parts_;
   /// Those of higher ranks first.
   std::vector<WayPoint> way_points_;
-  /// The centres of what closes or narrows a way, for pedestrians or for cars.
-  std::vector<FloorPoint> barriers_;
+  /// The centres of what closes or narrows a way, for pedestrians or for cars, each with the least depth of
+  /// an exit there.
+  std::vector<std::pair<FloorPoint, double>> barriers_;
   std::unordered_map<int64_t, int> degrees_;
   std::unordered_map<int64_t, int> street_degrees_;
   Box2 box_;

@@ -114,7 +114,7 @@ class RestrictionBuilder {
     for (uint32_t road = 0; road < roads.size(); ++road) way_roads_[roads[road].id].push_back(road);
   }
 
-  /// Absent if the members are no roads, or do not meet.
+  /// Absent if the members are no roads, are repeated, or do not meet.
   std::optional<TurnRestrictionSpec> build_spec(const OsmRestriction& restriction) const {
     for (const uint32_t from_road : get_roads(restriction.from_way)) {
       const OsmWay& from = roads_[from_road];
@@ -147,7 +147,8 @@ class RestrictionBuilder {
   bool complete_path(const OsmRestriction& restriction, int64_t node_id, TurnRestrictionSpec& spec) const {
     std::vector<uint32_t> remaining;
     for (const int64_t way_id : restriction.via_ways) {
-      if (get_roads(way_id).empty() || way_id == restriction.from_way || way_id == restriction.to_way)
+      if (get_roads(way_id).empty() || way_id == restriction.from_way || way_id == restriction.to_way ||
+          std::ranges::count(restriction.via_ways, way_id) > 1)
         return false;
       std::ranges::copy(get_roads(way_id), std::back_inserter(remaining));
     }

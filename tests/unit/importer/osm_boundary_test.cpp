@@ -1,4 +1,5 @@
 #include "map_builder.h"
+#include "support/evacuation.h"
 #include "support/seed_range.h"
 
 namespace throng {
@@ -86,6 +87,19 @@ TEST_F(OsmBoundaryTest, CarriagewaysThatMeetBeyondTheCutHaveAnExit) {
   map.add_way({{500, 150}, {400, 155}, {230, 170}, {200, 200}}, "highway=primary#oneway=yes");
   ends.push_back({500, 150});
   expect_exits(map, ends);
+}
+
+TEST_F(OsmBoundaryTest, PedestriansEnterAnExitAtABollardThatEndsTwoWays) {
+  for (const double bollard_x : {100.0, 99.9}) {
+    MapBuilder map;
+    map.add_way({{-100, 0}, {0, 0}, {99.9, 0}, {100, 0}}, "highway=residential");
+    map.add_way({{0, -100}, {0, 0}, {0, 100}}, "highway=residential");
+    map.add_way({{0, 0}, {99.9, 0}, {100, 0}}, "highway=footway");
+    map.add_node({bollard_x, 0}, "barrier=bollard");
+    const Scenario scenario = import_objects(map.format_objects(), {.agent_count = 20});
+    EXPECT_EQ(scenario.exits.size(), 4);
+    expect_complete_evacuation(scenario, 20);
+  }
 }
 
 TEST_F(OsmBoundaryTest, DeadEndsInsideTrueBoundsAreNoExits) {

@@ -111,6 +111,19 @@ TEST_F(OsmRoadRulesTest, ViaWaysAreInAnyOrderAndDirection) {
   expect_complete_evacuation(scenario, 40);
 }
 
+TEST_F(OsmRoadRulesTest, ARestrictionThatRepeatsAViaWayIsLeftOut) {
+  MapBuilder map;
+  const int from = map.add_way({{-200, 0}, {0, 0}}, "highway=primary");
+  const int to = map.add_way({{0, 0}, {200, 0}}, "highway=primary");
+  const int via = map.add_way({{0, 0}, {0, 200}}, "highway=primary");
+  map.add_way({{-200, 200}, {0, 200}, {200, 200}}, "highway=primary");
+  map.add_relation({{"way", from, "from"}, {"way", via, "via"}, {"way", via, "via"}, {"way", to, "to"}},
+                   "type=restriction#restriction=no_u_turn");
+  const Scenario scenario = import_map(map, {.agent_count = 40, .vehicle_count = 20});
+  EXPECT_THAT(scenario.turn_restrictions, testing::IsEmpty());
+  EXPECT_THAT(summary_, testing::HasSubstr("or do not meet: relation 1"));
+}
+
 TEST_F(OsmRoadRulesTest, RoundaboutsAndDualCarriagewaysShowTheDrivingSide) {
   for (const uint32_t seed : list_test_seeds(12)) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
