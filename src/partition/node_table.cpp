@@ -8,9 +8,8 @@
 
 namespace throng {
 
-NodeTable::NodeTable(std::span<const PlannerNode> nodes) : nodes_(nodes.begin(), nodes.end()) {
-  const FailureDomains domains(nodes);
-  for (PlannerNode& node : nodes_) node.zone = domains.get_zone(node.host, node.zone);
+NodeTable::NodeTable(std::span<const PlannerNode> nodes)
+    : nodes_(FailureDomains::make_for_subset(nodes).apply_zones({nodes.begin(), nodes.end()})) {
   std::ranges::sort(nodes_, {},
                     [](const PlannerNode& node) { return std::tie(node.zone, node.host, node.id); });
   for (const PlannerNode& node : nodes_) {

@@ -4,6 +4,7 @@
 namespace throng {
 namespace {
 
+using namespace std::chrono_literals;
 using ::testing::HasSubstr;
 
 constexpr RunId kUploadedRun = 2;
@@ -157,6 +158,113 @@ SIMULATION_TEST(UploadTest, SurvivesCrashesOfNodesAndLeaders) {
     EXPECT_EQ(cluster.finish_run(kUploadedRun).committed_tick_count, cluster.reference.get_tick_count());
     cluster.read_tick(kUploadedRun, 100, std::nullopt);
   }
+}
+
+/// Calls `disturb` with the holders of a region before part `part_index` of the second window or later is
+/// sent.
+void upload_with_disturbance(TestCluster& cluster, uint64_t part_index,
+                             const std::function<void(const std::vector<NodeId>&)>& disturb) {
+  cluster.start_run();
+  cluster.finish_run();
+  UploadClient client(cluster);
+  bool has_committed = false;
+  uint64_t part_count = 0;
+  client.filter_part = [&](UploadPart& part) {
+    if (has_committed && part_count++ == part_index) disturb(cluster.list_holders(kUploadedRun));
+    has_committed |= std::holds_alternative<HistoryBatch>(part);
+    return true;
+  };
+  client.upload_run();
+  ASSERT_GT(part_count, part_index);
+}
+
+void check_upload_is_stored(TestCluster& cluster) {
+  for (Server& node : cluster.get_nodes()) {
+    if (!node.process) node.disk.files.clear();
+  }
+  cluster.check_disks(kUploadedRun, 2);
+}
+
+SIMULATION_TEST(UploadTest, LeavingNodesTakeNoCopyWithThem) {
+  for (uint64_t part_index = 0; part_index < 9; ++part_index) {
+    TestCluster cluster({6, 6, 1}, part_index);
+    std::vector<NodeId> nodes;
+    upload_with_disturbance(cluster, part_index, [&](const std::vector<NodeId>& holders) {
+      for (const NodeId node : nodes = holders) cluster.give_notice(cluster.get_nodes()[node]);
+    });
+    cluster.run_until(
+        "the nodes exit",
+        [&] {
+          return std::ranges::none_of(
+              nodes, [&](NodeId node) { return cluster.get_nodes()[node].process != nullptr; });
+        },
+        60s);
+    check_upload_is_stored(cluster);
+  }
+}
+
+SIMULATION_TEST(UploadTest, DrainedNodesReceiveNoCommittedTick) {
+  for (uint64_t part_index = 0; part_index < 9; ++part_index) {
+    TestCluster cluster({6, 6, 1}, part_index);
+    std::vector<NodeId> nodes;
+    upload_with_disturbance(cluster, part_index, [&](const std::vector<NodeId>& holders) {
+      for (const NodeId node : nodes = holders) {
+        cluster.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+          leader.set_draining(node, true, callback);
+        });
+      }
+      cluster.run_until("the nodes are drained",
+                        [&] { return cluster.get_status().drained_nodes.size() == 2; });
+    });
+    for (const NodeId node : nodes) cluster.stop_server(cluster.get_nodes()[node]);
+    check_upload_is_stored(cluster);
+  }
+}
+
+SIMULATION_TEST(UploadTest, ANodeDoesNotExitWhileTicksOnItAreBeingCommitted) {
+  TestCluster cluster({6, 6, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  UploadClient client(cluster);
+  std::vector<NodeId> nodes;
+  client.filter_part = [&](UploadPart& part) {
+    const auto* const batch = std::get_if<HistoryBatch>(&part);
+    if (batch == nullptr || !batch->final_tick) return true;
+    nodes = cluster.list_holders(kUploadedRun);
+    // The notice arrives while the window's batch is being appended to the history.
+    for (Server& node : cluster.get_nodes()) node.process->disk_delay = 400ms;
+    cluster.get_system().events.schedule_event(50ms, [&] {
+      for (const NodeId node : nodes) cluster.give_notice(cluster.get_nodes()[node]);
+    });
+    return true;
+  };
+  client.upload_run();
+  cluster.run_until(
+      "the nodes exit",
+      [&] {
+        return std::ranges::none_of(
+            nodes, [&](NodeId node) { return cluster.get_nodes()[node].process != nullptr; });
+      },
+      60s);
+  check_upload_is_stored(cluster);
+}
+
+SIMULATION_TEST(UploadTest, CopiesAreInTwoZonesWhenTheUploadEnds) {
+  TestCluster cluster({.node_count = 12, .host_count = 12, .zone_count = 3});
+  cluster.start_run();
+  cluster.finish_run();
+  UploadClient(cluster).upload_run();
+  cluster.check_disks(kUploadedRun, 2);
+}
+
+SIMULATION_TEST(UploadTest, CopiesAreOnTwoHostsWhoseNodeIdsAreDistant) {
+  TestCluster cluster({.node_count = 21, .host_count = 3});
+  for (size_t index = 5; index < 20; ++index) cluster.stop_server(cluster.get_nodes()[index]);
+  cluster.options.initial_node_count = 6;
+  cluster.start_run();
+  cluster.finish_run();
+  UploadClient(cluster).upload_run();
+  cluster.check_disks(kUploadedRun, 2);
 }
 
 SIMULATION_TEST(UploadTest, CommitsNoTickWhoseRecordsDoNotMatchItsSummary) {

@@ -1,5 +1,6 @@
 // The two copies of everything lie in different zones.
 
+#include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -49,6 +50,46 @@ SIMULATION_TEST(ZoneTest, ConcurrentRunsEachSpanTwoZones) {
   for (RunId run = 1; run <= 3; ++run) cluster.run_until_committed(run, 50);
   cluster.destroy_zone(kRun, "zone-0");
   for (RunId run = 1; run <= 3; ++run) cluster.check_disks(run, 1);
+}
+
+/// Adds `node_count` hosts in "zone-1", and waits until they have registered.
+void add_second_zone(TestCluster& cluster, uint32_t node_count) {
+  for (uint32_t index = 0; index < node_count; ++index)
+    cluster.add_node(fmt::format("host-{}", cluster.get_nodes().size()), "zone-1");
+  cluster.options.initial_node_count = cluster.get_nodes().size();
+  cluster.run_for(5s);
+}
+
+SIMULATION_TEST(ZoneTest, ARunWithUnderATenthOfItsNodesInTheSecondZoneUsesIt) {
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    TestCluster cluster(make_zoned_shape(13 + seed, 1), seed);
+    add_second_zone(cluster, 2);
+    // It needs only two nodes, and takes one of the two in "zone-1".
+    cluster.submit_run(cluster.reference, cluster.reference.make_request(2, {.ticks_per_second = 2}));
+    cluster.run_until_committed(2, 2);
+    cluster.start_run();
+    cluster.run_until_finished(kRun);
+    cluster.check_disks(kRun, 2);
+    cluster.check_disks(2, 2);
+  }
+}
+
+SIMULATION_TEST(ZoneTest, TicksOfARunThatIsExcludedFromAZoneAreCopiedThere) {
+  TestCluster cluster(make_zoned_shape(6, 1));
+  add_second_zone(cluster, 2);
+  cluster.get_system().send_listener = [&](const Address&, const Address& receiver, const Message& message) {
+    const auto envelope = parse_message<wire::Envelope>(message.envelope);
+    if (!envelope.has_prepare()) return;
+    const Server& node = *std::ranges::find(cluster.get_nodes(), receiver, &Server::address);
+    const bool exceeds_budget = node.zone == "zone-1" && envelope.prepare().lineage(0) == 2;
+    node.process->memory_bytes = exceeds_budget ? 2 * TestCluster::kMemoryBudgetBytes : 0;
+  };
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(2, {.ticks_per_second = 0.1}));
+  for (Tick tick_count = 1; tick_count < 20; ++tick_count) {
+    cluster.run_until_committed(2, tick_count);
+    cluster.run_until_replicated();
+    cluster.check_disks(2, 2);
+  }
 }
 
 SIMULATION_TEST(ZoneTest, HistoryIsDurableOnlyInTwoZones) {

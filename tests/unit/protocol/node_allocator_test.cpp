@@ -50,6 +50,18 @@ TEST_F(NodeAllocatorTest, RunsShareTheNodesUpToWhatEachCanUse) {
   EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 64)));
 }
 
+TEST_F(NodeAllocatorTest, ARunThatIsExcludedFromAZoneTakesItFromNoOtherRun) {
+  create_nodes(12, 12);
+  for (PlannerNode& node : nodes_) node.zone = node.id < 9 ? "a" : "b";
+  demands_ = {{.run = 1, .excluded_nodes = {NodeId(9), NodeId(10), NodeId(11)}}, {2}, {3}};
+  ASSERT_EQ(allocate_nodes().size(), 3);
+  EXPECT_GE(get_nodes(1).size(), 2);
+  for (const RunId run : {2, 3}) {
+    EXPECT_LT(*get_nodes(run).begin(), 9);
+    EXPECT_GE(*get_nodes(run).rbegin(), 9);
+  }
+}
+
 TEST_F(NodeAllocatorTest, FailedNodeTakesNothingFromAnotherRun) {
   create_nodes(16, 16);
   demands_ = {{1, "city", 1'000'000}, {2, "city", 1'000'000}};

@@ -75,6 +75,10 @@ class RunArchive {
   /// These two throw InputError and UnavailableError.
   void start_upload(const Callback<UploadStart>& callback);
   UploadReceiver& get_upload_receiver(Generation generation);
+  /// As UploadReceiver::needs_node. The archive need not be loaded.
+  bool does_upload_need_node(NodeId node) const {
+    return upload_receiver_ && upload_receiver_->needs_node(node);
+  }
 
   /// The ticks that clients were told of and that the history lacks; the lost end of a run counts as one.
   Tick count_lost_summaries() const;

@@ -1,12 +1,18 @@
 #include "protocol/coordinator/archive/upload_receiver.h"
 
-#include "protocol/coordinator/cluster/target_chooser.h"
+#include "partition/replicas.h"
 
 namespace throng {
 namespace {
 
 constexpr Duration kUploadStoreTimeout = std::chrono::seconds(30);
 constexpr Duration kUploadCommitPollInterval = std::chrono::milliseconds(5);
+
+/// The client still has the records, so an upload fails rather than delay the exit of a leaving node.
+std::vector<PlannerNode> list_upload_nodes(const Membership& membership) {
+  return membership.get_failure_domains().apply_zones(membership.list_placement_nodes(
+      [&](NodeId node) { return !membership.find_member(node)->is_leaving; }));
+}
 
 }  // namespace
 
@@ -17,20 +23,43 @@ UploadReceiver::UploadReceiver(Environment& environment, const NodeClient& node_
       generation_(generation),
       committer_(committer),
       repairer_(repairer),
-      nodes_(node_client.get_membership().list_placement_nodes()),
       audit_(run, generation, committer.get_durable_tick_count()),
       scheduler_(environment) {
   committer.begin_generation(generation);
-  if (nodes_.empty()) error_ = "storing a run needs working nodes on two hosts";
+  const std::vector<PlannerNode> nodes = list_upload_nodes(node_client.get_membership());
+  if (nodes.empty()) {
+    error_ = "storing a run needs working nodes on two hosts";
+    return;
+  }
+  node_table_ = NodeTable(nodes);
+  replica_indices_ = assign_replicas(node_table_.get_domains(), std::vector(nodes.size(), kNoIndex),
+                                     std::vector(nodes.size(), true));
 }
 
 const std::array<PlannerNode, 2>& UploadReceiver::get_holders(NodeId owner) {
   if (const auto entry = holders_.find(owner); entry != holders_.end()) return entry->second;
-  const PlannerNode& first = nodes_[(run_ % nodes_.size() + holders_.size()) % nodes_.size()];
-  const NodeId replica = TargetChooser(nodes_).choose_targets({&first.id, 1}, mix_bits(run_ + owner)).at(0);
-  const PlannerNode& second = *std::ranges::find(nodes_, replica, &PlannerNode::id);
-  THRONG_CHECK(first.host != second.host);
-  return holders_[owner] = {first, second};
+  const std::vector<PlannerNode>& nodes = node_table_.get_nodes();
+  const size_t index = (run_ % nodes.size() + holders_.size()) % nodes.size();
+  const auto& holders = holders_[owner] = {nodes[index], nodes[replica_indices_[index]]};
+  for (const PlannerNode& node : holders)
+    sessions_.try_emplace(node.id, node_client_.get_membership().find_member(node.id)->session);
+  return holders;
+}
+
+void UploadReceiver::check_holders() const {
+  const Membership& membership = node_client_.get_membership();
+  const std::vector<PlannerNode> nodes = list_upload_nodes(membership);
+  for (const auto& [id, session] : sessions_) {
+    const auto node = std::ranges::lower_bound(nodes, id, {}, &PlannerNode::id);
+    if (node == nodes.end() || node->id != id || membership.find_member(id)->session != session ||
+        node->host != node_table_.get_nodes()[node_table_.find_index(id)].host)
+      throw UnavailableError("node {} has failed or is draining, and stores no further records", id);
+  }
+  std::vector<RegionPlacement> placements;
+  for (const auto& [owner, holders] : holders_)
+    placements.push_back({.owner = holders[0].id, .replica = holders[1].id});
+  if (!membership.are_holders_separated(placements) && membership.get_failure_domains().are_separated(nodes))
+    throw UnavailableError("the zones have changed, so that both copies of a region would be in one");
 }
 
 void UploadReceiver::run_step(const std::function<void()>& step) {
@@ -50,7 +79,9 @@ void UploadReceiver::store_frames(NodeId owner, const SharedBytes& frames, const
   run_step([&] {
     audit_.add_frames(owner, *frames);
     const auto pending_count = std::make_shared<int>(2);
-    for (const PlannerNode& node : get_holders(owner)) {
+    const std::array<PlannerNode, 2>& holders = get_holders(owner);
+    check_holders();
+    for (const PlannerNode& node : holders) {
       wire::Envelope request;
       request.set_store_frames_run(run_);
       ++pending_store_count_;
@@ -86,6 +117,7 @@ void UploadReceiver::commit_batch(HistoryBatch batch, const Callback<>& callback
         layout.hosts.insert({{owner.id, owner.host}, {replica.id, replica.host}});
       }
     }
+    check_holders();
     batch.retention.thinned_tick_count =
         std::max(batch.retention.thinned_tick_count, committer_.get_retention().thinned_tick_count);
     if (const Retention& stored = committer_.get_retention();
@@ -101,6 +133,7 @@ void UploadReceiver::commit_batch(HistoryBatch batch, const Callback<>& callback
                           has_layout ? std::optional(std::move(*layout++)) : std::nullopt);
     }
     if (batch.final_tick) committer_.set_final_tick(*batch.final_tick);
+    is_committing_ = true;
     await_commit(callback);
   });
 }
@@ -108,6 +141,7 @@ void UploadReceiver::commit_batch(HistoryBatch batch, const Callback<>& callback
 void UploadReceiver::await_commit(const Callback<>& callback) {
   if (committer_.describe_wait())
     return scheduler_.start_timer(kUploadCommitPollInterval, [this, callback] { await_commit(callback); });
+  is_committing_ = false;
   // A holder may have failed between its acknowledgement and the commit, unnoticed by that failure's audit.
   repairer_.request_audit();
   callback(nullptr);

@@ -5,9 +5,10 @@
 
 namespace throng {
 
-/// One generation of a run whose ticks a client supplies. As for computed ticks, it stores the records on two
-/// hosts, checks them against the summaries, and then commits those. After any failure it refuses all calls,
-/// and the client starts another generation. Methods throw InputError and UnavailableError.
+/// One generation of a run whose ticks a client supplies. As for computed ticks, it stores the records in two
+/// failure domains, checks them against the summaries, and then commits those. After any failure, or the
+/// drain of a holder, it refuses all calls, and the client starts another generation. Methods throw
+/// InputError and UnavailableError.
 class UploadReceiver {
  public:
   /// Begins `generation` in `committer`, which is idle.
@@ -19,10 +20,15 @@ class UploadReceiver {
   void store_frames(NodeId owner, const SharedBytes& frames, const Callback<>& callback);
   /// Answers once the ticks are committed.
   void commit_batch(HistoryBatch batch, const Callback<>& callback);
+  bool is_committing() const { return is_committing_; }
+  /// Whether ticks that are being committed depend on `node`. Later ones are refused if it is draining.
+  bool needs_node(NodeId node) const { return is_committing_ && sessions_.contains(node); }
 
  private:
   /// The two nodes that store the regions of `owner`, which is a node of the cluster that computed the run.
   const std::array<PlannerNode, 2>& get_holders(NodeId owner);
+  /// Throws UnavailableError unless the holders may still receive records, and their pairs are separated.
+  void check_holders() const;
   /// Calls `step` unless the generation has failed, and fails it if that throws.
   void run_step(const std::function<void()>& step);
   void await_commit(const Callback<>& callback);
@@ -32,8 +38,13 @@ class UploadReceiver {
   const Generation generation_;
   Committer& committer_;
   Repairer& repairer_;
-  const std::vector<PlannerNode> nodes_;
+  /// The nodes at the start of the generation, and the index of each one's replica.
+  NodeTable node_table_;
+  std::vector<uint32_t> replica_indices_;
   std::map<NodeId, std::array<PlannerNode, 2>> holders_;
+  /// The Member::session of each holder, from before it received a record.
+  std::map<NodeId, uint64_t> sessions_;
+  bool is_committing_ = false;
   FrameAudit audit_;
   size_t pending_store_count_ = 0;
   /// Why the generation has failed, or empty.

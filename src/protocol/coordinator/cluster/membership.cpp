@@ -487,6 +487,25 @@ std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bo
   return {};
 }
 
+const FailureDomains& Membership::get_failure_domains() const {
+  if (!failure_domains_ || failure_domains_->first != version_)
+    failure_domains_.emplace(version_, FailureDomains(list_placement_nodes()));
+  return failure_domains_->second;
+}
+
+bool Membership::are_holders_separated(std::span<const RegionPlacement> regions) const {
+  std::set<std::pair<NodeId, NodeId>> pairs;
+  for (const RegionPlacement& region : regions) pairs.emplace(region.owner, region.replica);
+  const auto describe_node = [this](NodeId node) {
+    const Member& member = *find_member(node);
+    return PlannerNode{.host = member.host, .zone = member.zone};
+  };
+  return std::ranges::all_of(pairs, [&](const auto& pair) {
+    return get_failure_domains().are_separated(
+        std::array{describe_node(pair.first), describe_node(pair.second)});
+  });
+}
+
 std::vector<NodeId> Membership::list_reached_nodes() const {
   const Time now = environment_.get_time();
   std::vector<NodeId> nodes;

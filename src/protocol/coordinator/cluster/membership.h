@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "partition/failure_domains.h"
 #include "partition/planner.h"
 #include "protocol/common/messenger.h"
 #include "protocol/coordinator/cluster/failure_detector.h"
@@ -13,6 +14,7 @@
 #include "protocol/coordinator/cluster/quarantine_policy.h"
 #include "protocol/coordinator/cluster/run_exclusions.h"
 #include "protocol/wait.h"
+#include "storage/history.h"
 
 namespace throng {
 
@@ -82,6 +84,10 @@ class Membership {
   /// The members that satisfy `filter` and should receive new records: those that can store, are not leaving,
   /// and are not draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
   std::vector<PlannerNode> list_placement_nodes(const std::function<bool(NodeId)>& filter = nullptr) const;
+  /// Those of all placement nodes. Every writer separates its copies by these, whichever nodes it uses.
+  const FailureDomains& get_failure_domains() const;
+  /// Whether the owner and the replica of each of `regions` are separated in those domains.
+  bool are_holders_separated(std::span<const RegionPlacement> regions) const;
   /// The nodes that answer the leader's pings, or a standby's probes.
   std::vector<NodeId> list_reached_nodes() const;
   /// The nodes that have registered in the last seconds.
@@ -136,6 +142,8 @@ class Membership {
   LinkMonitor links_{messenger_, members_};
   std::vector<NodeId> draining_nodes_;
   uint64_t version_ = 0;
+  /// Cached for a value of `version_`.
+  mutable std::optional<std::pair<uint64_t, FailureDomains>> failure_domains_;
   uint64_t idle_crash_count_ = 0;
   Time change_time_;
   Time term_time_{};

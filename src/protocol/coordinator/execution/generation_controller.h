@@ -76,6 +76,8 @@ class GenerationController {
   /// Passes the complete ticks to the committer.
   void assemble_ticks();
   void commit_tick(AssembledTick tick);
+  /// Updates `unseparated_tick_count_` for the tick that was assembled last.
+  void check_separation(bool is_new_layout);
   void check_slow_nodes();
   void plan_epochs();
   Tick get_paced_tick();
@@ -102,6 +104,12 @@ class GenerationController {
   std::optional<Time> first_commit_time_;
   /// From this generation's last CommitEvent of a watermark; zero before the first.
   Tick watermark_tick_count_ = 0;
+  /// Membership::are_holders_separated of the current map, as of a version of the membership.
+  bool are_holders_separated_ = true;
+  uint64_t checked_membership_version_ = 0;
+  /// Ticks below this count may have both copies in one zone, so each commit of them requests an audit. That
+  /// happens when a zone appears, or the run is excluded from all zones but one.
+  Tick unseparated_tick_count_ = 0;
   Duration commit_latency_{};
 
   std::optional<TickAssembler> assembler_;

@@ -5,6 +5,8 @@
 #include <deque>
 #include <tuple>
 
+#include "partition/failure_domains.h"
+
 namespace throng {
 namespace {
 
@@ -29,7 +31,7 @@ constexpr Tick kLagStepTicks = 1000;
 constexpr Tick kMaxLagStepCount = 6;
 constexpr double kWeightPerLagStep = 0.25;
 
-/// One admitted run, while nodes are being moved.
+/// One admitted run, while nodes are being moved. It takes each failure domain for one host.
 struct Share {
   const RunDemand* demand = nullptr;
   int64_t rank = 0;
@@ -39,25 +41,30 @@ struct Share {
   size_t desired_count = 0;
   /// Its part of the nodes, relative to the mean run of its group.
   double weight = 1;
+  /// False if the run is excluded from all zones but one, so that only real hosts can separate its copies.
+  bool uses_zones = true;
   size_t target_count = 0;
   size_t node_count = 0;
   /// Without zeros.
   std::map<std::string_view, size_t> host_counts;
 
+  /// The `zone` of `node` is its FailureDomains::get_domain.
+  std::string_view get_host(const PlannerNode& node) const { return uses_zones ? node.zone : node.host; }
   void add_node(const PlannerNode& node) {
     ++node_count;
-    ++host_counts[node.host];
+    ++host_counts[get_host(node)];
   }
   void remove_node(const PlannerNode& node) {
     --node_count;
-    if (--host_counts.at(node.host) == 0) host_counts.erase(node.host);
+    if (--host_counts.at(get_host(node)) == 0) host_counts.erase(get_host(node));
   }
-  size_t count_nodes(std::string_view host) const {
-    return host_counts.contains(host) ? host_counts.at(host) : 0;
+  /// On the host of `node`.
+  size_t count_nodes(const PlannerNode& node) const {
+    return host_counts.contains(get_host(node)) ? host_counts.at(get_host(node)) : 0;
   }
   bool has_two_hosts() const { return host_counts.size() >= 2; }
   bool can_spare_node(const PlannerNode& node) const {
-    return host_counts.size() > 2 || (has_two_hosts() && count_nodes(node.host) > 1);
+    return host_counts.size() > 2 || (has_two_hosts() && count_nodes(node) > 1);
   }
   double get_fill() const { return static_cast<double>(node_count) / static_cast<double>(target_count); }
 };
@@ -94,7 +101,7 @@ class NodePool {
   bool take_node(Share& share, const Predicate& is_donor) {
     // Replicas need other hosts; beyond that, whole hosts keep the faults of runs apart.
     const auto get_rank = [&](size_t index) {
-      const size_t host_count = share.count_nodes(nodes_[index].host);
+      const size_t host_count = share.count_nodes(nodes_[index]);
       return std::tuple(owners_[index] != nullptr, 2 * host_count > share.node_count,
                         owners_[index] != nullptr ? -owners_[index]->get_fill() : 0.0,
                         bool{held_flags_[index]}, !share.demand->preferred_nodes.contains(nodes_[index].id),
@@ -106,7 +113,7 @@ class NodePool {
       if (owner == &share || share.demand->excluded_nodes.contains(nodes_[index].id) ||
           (owner != nullptr && !(is_donor(*owner) && owner->can_spare_node(nodes_[index]))))
         continue;
-      if (!share.has_two_hosts() && share.count_nodes(nodes_[index].host) > 0) continue;
+      if (!share.has_two_hosts() && share.count_nodes(nodes_[index]) > 0) continue;
       if (const std::pair candidate(get_rank(index), index); !best || candidate < *best) best = candidate;
     }
     if (best) set_owner(best->second, &share);
@@ -119,12 +126,23 @@ class NodePool {
   std::vector<bool> held_flags_;
 };
 
-/// The number of disjoint pairs of nodes on different hosts.
+/// The number of disjoint pairs of nodes in different domains.
 size_t count_node_pairs(std::span<const PlannerNode> nodes) {
   std::map<std::string_view, size_t> host_counts;
   size_t largest_count = 0;
-  for (const PlannerNode& node : nodes) largest_count = std::max(largest_count, ++host_counts[node.host]);
+  for (const PlannerNode& node : nodes) largest_count = std::max(largest_count, ++host_counts[node.zone]);
   return std::min(nodes.size() / 2, nodes.size() - largest_count);
+}
+
+/// Whether the nodes that `demand` does not exclude lie in two domains.
+bool has_two_domains(const RunDemand& demand, std::span<const PlannerNode> nodes) {
+  const PlannerNode* first = nullptr;
+  for (const PlannerNode& node : nodes) {
+    if (demand.excluded_nodes.contains(node.id)) continue;
+    if (first == nullptr) first = &node;
+    if (node.zone != first->zone) return true;
+  }
+  return false;
 }
 
 /// The nodes of `thread_count` threads that have at most `agents_per_thread` each; at least two.
@@ -218,9 +236,12 @@ void NodeAllocator::update_allocation(std::span<const RunDemand> demands, std::s
                                       Duration elapsed) {
   record_service(demands, elapsed);
   std::vector<Request> requests = list_requests(demands);
-  if (requests == requests_ && std::ranges::equal(nodes, nodes_)) return;
+  if (requests == requests_ && std::ranges::equal(nodes, given_nodes_)) return;
   requests_ = std::move(requests);
-  nodes_.assign(nodes.begin(), nodes.end());
+  given_nodes_.assign(nodes.begin(), nodes.end());
+  nodes_ = given_nodes_;
+  const FailureDomains domains(nodes);
+  for (PlannerNode& node : nodes_) node.zone = domains.get_domain(node.host, node.zone);
   allocate_nodes(demands);
 }
 
@@ -260,16 +281,17 @@ std::vector<NodeAllocator::Request> NodeAllocator::list_requests(std::span<const
 }
 
 std::vector<size_t> NodeAllocator::order_demands(std::span<const RunDemand> demands) {
-  std::map<NodeId, std::string_view> node_hosts;
-  for (const PlannerNode& node : nodes_) node_hosts.emplace(node.id, node.host);
+  std::map<NodeId, const PlannerNode*> nodes_by_id;
+  for (const PlannerNode& node : nodes_) nodes_by_id.emplace(node.id, &node);
   std::vector<std::tuple<int64_t, int, bool, size_t>> keys;
   for (size_t index = 0; index < demands.size(); ++index) {
     std::set<std::string_view> hosts;
     std::set<NodeId>& nodes = allocation_[demands[index].run];
     std::erase_if(nodes, [&](NodeId node) {
-      return !node_hosts.contains(node) || demands[index].excluded_nodes.contains(node);
+      return !nodes_by_id.contains(node) || demands[index].excluded_nodes.contains(node);
     });
-    for (const NodeId node : nodes) hosts.insert(node_hosts.at(node));
+    const Share share{.uses_zones = has_two_domains(demands[index], nodes_)};
+    for (const NodeId node : nodes) hosts.insert(share.get_host(*nodes_by_id.at(node)));
     // A run that has lost a host waits before one that computes.
     keys.emplace_back(requests_[index].rank, requests_[index].time_slice, hosts.size() < 2, index);
   }
@@ -296,7 +318,8 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
         useful_count != 0 ? std::max<size_t>(useful_count, 2) + 1 + useful_count / kSpareNodeDivisor
                           : count_needed_nodes(request.agent_count, kMinAgentsPerThread, threads_per_node);
     shares.push_back({&demands[index], request.rank, request.agent_count, min_count,
-                      std::max(min_count, desired_count), 1 + kWeightPerLagStep * request.lag_step_count});
+                      std::max(min_count, desired_count), 1 + kWeightPerLagStep * request.lag_step_count,
+                      has_two_domains(demands[index], nodes_)});
   }
   shares.resize(count_admitted_shares(shares, nodes_));
 

@@ -40,8 +40,8 @@ class NodeAllocator {
   void update_allocation(std::span<const RunDemand> demands, std::span<const PlannerNode> nodes,
                          Duration elapsed);
 
-  /// The nodes of each run that may compute, which are on two hosts. Only the first run in order is admitted
-  /// when the cluster has no two hosts.
+  /// The nodes of each run that may compute, which are in two failure domains unless it excludes all but one,
+  /// and on two hosts. Only the first run in order is admitted when the cluster has no two hosts.
   const std::map<RunId, std::set<NodeId>>& get_allocation() const { return allocation_; }
 
  private:
@@ -71,6 +71,8 @@ class NodeAllocator {
   /// For how long the runs of each group have had nodes, since it last had no run to compute.
   std::map<std::string, Duration> service_times_;
   std::vector<Request> requests_;
+  std::vector<PlannerNode> given_nodes_;
+  /// Those, each with its FailureDomains::get_domain as its zone.
   std::vector<PlannerNode> nodes_;
   std::map<RunId, std::set<NodeId>> allocation_;
 };

@@ -65,7 +65,7 @@ RunQueue::RunQueue(Environment& environment, NodeClient& node_client, RunTable& 
       run_table_(run_table),
       make_archive_(std::move(make_archive)),
       sweeper_(environment, node_client, run_table, archives_),
-      run_scheduler_(environment, node_client, max_rollback_tick_count,
+      run_scheduler_(environment, node_client, archives_, max_rollback_tick_count,
                      [this](RunId run, const std::string& error) { finish_run(run, error); }),
       drains_(environment, node_client.get_membership(), run_table, archives_, sweeper_, run_scheduler_),
       departures_(environment, node_client, archives_, sweeper_),

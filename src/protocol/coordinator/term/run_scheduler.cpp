@@ -4,8 +4,6 @@
 
 #include <ranges>
 
-#include "partition/failure_domains.h"
-
 namespace throng {
 namespace {
 
@@ -30,10 +28,11 @@ void update_demand(RunArchive& archive, RunDemand& demand) {
 
 }  // namespace
 
-RunScheduler::RunScheduler(Environment& environment, NodeClient& node_client, Tick max_rollback_tick_count,
-                           EndHandler handle_end)
+RunScheduler::RunScheduler(Environment& environment, NodeClient& node_client, const RunArchives& all_archives,
+                           Tick max_rollback_tick_count, EndHandler handle_end)
     : environment_(environment),
       node_client_(node_client),
+      all_archives_(all_archives),
       max_rollback_tick_count_(max_rollback_tick_count),
       handle_end_(std::move(handle_end)),
       update_time_(environment.get_time()),
@@ -42,7 +41,6 @@ RunScheduler::RunScheduler(Environment& environment, NodeClient& node_client, Ti
 void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
   distribute_cpu_time();
   const Membership& membership = node_client_.get_membership();
-  bool can_separate_zones = true;
   std::vector<RunDemand> demands;
   for (RunArchive* const archive : archives) {
     const RunId run = archive->get_run();
@@ -74,9 +72,6 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
       std::erase_if(
           nodes, [&](const PlannerNode& node) { return scheduled.demand.excluded_nodes.contains(node.id); });
       if (!span_two_hosts(nodes)) continue;
-      can_separate_zones &= std::ranges::any_of(nodes, [&](const PlannerNode& node) {
-        return node.zone.empty() || node.zone != nodes.front().zone;
-      });
     }
     demands.push_back(scheduled.demand);
     if (GenerationController* const controller = scheduled.get_controller())
@@ -84,10 +79,7 @@ void RunScheduler::schedule_runs(std::span<RunArchive* const> archives) {
   }
   const uint64_t version = node_client_.get_membership().get_version();
   const bool have_members_changed = std::exchange(membership_version_, version) != version;
-  if (std::exchange(can_separate_zones_, can_separate_zones) != can_separate_zones || have_members_changed) {
-    placement_nodes_ = membership.list_placement_nodes();
-    if (can_separate_zones) placement_nodes_ = merge_hosts_by_domain(std::move(placement_nodes_));
-  }
+  if (have_members_changed) placement_nodes_ = membership.list_placement_nodes();
   const Time now = environment_.get_time();
   allocator_.update_allocation(demands, placement_nodes_, now - std::exchange(update_time_, now));
   for (auto& [run, scheduled] : runs_) apply_allocation(run, scheduled, have_members_changed);
@@ -173,7 +165,9 @@ void RunScheduler::handle_progress(NodeId node, wire::Progress& progress) {
 
 bool RunScheduler::needs_node(NodeId node) const {
   const ScheduledRun* const scheduled = find_node_run(node);
-  return scheduled != nullptr && scheduled->get_controller()->needs_node(node);
+  return (scheduled != nullptr && scheduled->get_controller()->needs_node(node)) ||
+         std::ranges::any_of(all_archives_,
+                             [node](const auto& entry) { return entry.second->does_upload_need_node(node); });
 }
 
 void RunScheduler::describe_run(RunStatus& status) const {

@@ -2,6 +2,7 @@
 
 #include "protocol/coordinator/execution/run_driver.h"
 #include "protocol/coordinator/term/node_allocator.h"
+#include "protocol/coordinator/term/run_sweeper.h"
 
 namespace throng {
 
@@ -11,8 +12,9 @@ class RunScheduler {
   /// Receives a run that needs no more ticks, and an empty string unless it cannot continue.
   using EndHandler = std::function<void(RunId, const std::string&)>;
 
-  RunScheduler(Environment& environment, NodeClient& node_client, Tick max_rollback_tick_count,
-               EndHandler handle_end);
+  /// `all_archives` must outlive the scheduler.
+  RunScheduler(Environment& environment, NodeClient& node_client, const RunArchives& all_archives,
+               Tick max_rollback_tick_count, EndHandler handle_end);
 
   /// `archives` are loaded, have ticks to compute, and are in the order of submission. Each must exist until
   /// stop_run. Call it after each change of the members or of the runs, and periodically.
@@ -24,7 +26,7 @@ class RunScheduler {
   bool is_scheduled(RunId run) const { return runs_.contains(run); }
   bool is_admitted(RunId run) const { return is_scheduled(run) && allocator_.get_allocation().contains(run); }
   void handle_progress(NodeId node, wire::Progress& progress);
-  /// Whether an uncommitted tick depends on `node`.
+  /// Whether an uncommitted tick, computed or uploaded, depends on `node`.
   bool needs_node(NodeId node) const;
   void describe_run(RunStatus& status) const;
   void describe_node(NodeStatus& status) const;
@@ -51,13 +53,12 @@ class RunScheduler {
 
   Environment& environment_;
   NodeClient& node_client_;
+  const RunArchives& all_archives_;
   const Tick max_rollback_tick_count_;
   const EndHandler handle_end_;
   NodeAllocator allocator_;
   std::map<RunId, ScheduledRun> runs_;
   std::optional<uint64_t> membership_version_;
-  /// False while some run is excluded from all zones but one.
-  bool can_separate_zones_ = true;
   std::vector<PlannerNode> placement_nodes_;
   Time update_time_;
   /// As of the previous call of distribute_cpu_time.
