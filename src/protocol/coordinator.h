@@ -102,6 +102,8 @@ struct RunRequest {
   /// The name of the world file, if `definition` has the hash of an earlier release, under which a cluster
   /// accepts no file. Only for an uploaded run.
   std::optional<Hash128> world_file_hash;
+  /// Its sender has rights only over the runs of `labels.owner`. Set from the certificate, never from JSON.
+  bool is_from_user = false;
 };
 
 enum class RunState : uint8_t { kQueued, kRunning, kFinished, kCancelled, kFailed };

@@ -143,7 +143,8 @@ EntityDifference compare_on_nodes(const CoordinatorProxy& proxy, ReaderCache& re
 
 RunId submit_run(const CoordinatorProxy& proxy, const HttpRequest& request, RunId only_run) {
   RunRequest run = request.parse_json_body();
-  if (request.client.role == Role::kUser) run.labels.owner = request.client.user_name;
+  run.is_from_user = request.client.role == Role::kUser;
+  if (run.is_from_user) run.labels.owner = request.client.user_name;
   if (only_run != 0 && run.run != only_run) {
     throw InputError(
         "this cluster ends with its `throng run` command, so it would lose another run; use `throng fork RUN "

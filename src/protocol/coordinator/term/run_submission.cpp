@@ -233,9 +233,15 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
     await_tombstones(environment.get_time() + kAnnouncementTimeout);
   }
 
+  /// If the metadata store may have lost runs, the nodes that are about to register count too.
+  bool has_all_inventories() const {
+    const RunSweeper& sweeper = queue.get_sweeper();
+    return run_table.may_lack_writes() ? sweeper.have_nodes_reported() : sweeper.have_nodes_answered();
+  }
+
   /// The metadata store may have lost the ID's deletion, and a deleted run must not be listed again.
   void await_tombstones(Time answer_deadline) {
-    if (!is_listed() && !spec.has_run_directory() && !queue.get_sweeper().have_nodes_answered() &&
+    if (!is_listed() && !spec.has_run_directory() && !has_all_inventories() &&
         environment.get_time() < answer_deadline) {
       return submitter.scheduler_.start_timer(
           kSubmissionPollInterval, make_step([this, answer_deadline] { await_tombstones(answer_deadline); }));
@@ -282,8 +288,35 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
           if (!result.value) throw UnavailableError("cannot extract the catalog: {}", result.error);
           catalog = result.value;
           entry.set_catalog_hash(format_hash(hash));
-          store_spec(&Submission::list_run);
+          deadline = environment.get_time() + kClusterTimeout;
+          await_original_spec();
         }));
+  }
+
+  /// The metadata store may have lost the spec of a run with this ID. The request's owner and options must
+  /// not replace that run's, so the request waits until the RunListRestorer has stored them again.
+  void await_original_spec() {
+    const RunSweeper& sweeper = queue.get_sweeper();
+    const auto wait = [this](std::string_view reason) {
+      retry_step(&Submission::await_original_spec,
+                 fmt::format("run {:016x} {}; repeat the request", request.run, reason));
+    };
+    const RunSource* const source = is_listed() ? &queue.get_archive(request.run).get_source() : nullptr;
+    if (source != nullptr && source->has_spec()) {
+      spec = source->get_spec();
+    } else if (source != nullptr && !source->is_resolved()) {
+      return wait("is being loaded");
+    } else if (sweeper.has_reachable_manifest(request.run)) {
+      return wait("is being restored from the nodes");
+    } else if (request.is_from_user && sweeper.is_reported(request.run)) {
+      throw UnavailableError(
+          "run {:016x} exists, and no reachable node knows its owner; start all nodes, or have an "
+          "administrator submit it again",
+          request.run);
+    } else if (request.is_from_user && run_table.may_lack_writes() && !has_all_inventories()) {
+      return wait("may exist on nodes that have not reported their runs");
+    }
+    store_spec(&Submission::list_run);
   }
 
   void store_spec(void (Submission::*next_step)()) {
