@@ -161,10 +161,10 @@ class HistoryRunReader final : public RunReader {
     bool is_thinned = false;
   };
 
-  WorldLoader admit_replay(Tick tick) {
+  ReplaySource admit_replay(Tick tick) {
     if (definition_.model_version == kModelVersion)
       source_->check_replay_cost(tick, estimate_replay_cost(*this, tick));
-    return [this] { return source_->load_world(); };
+    return {[this] { return source_->start_replay(definition_); }, source_->get_replay_cache_key()};
   }
 
   TickLocation locate_tick(Tick tick) {
@@ -207,6 +207,10 @@ std::vector<DensityCell> RunReader::read_density(Tick tick) {
   for (const Bytes& payload : read_density_records(tick)) decode_density(payload, cells);
   merge_density_cells(cells);
   return cells;
+}
+
+std::unique_ptr<Replay> RecordSource::start_replay(const RunDefinition& definition) {
+  return make_local_replay(load_world(), definition);
 }
 
 EntityDifference RunReader::find_difference(RunReader& other, Tick tick) {

@@ -80,6 +80,7 @@ bool has_stored_state(RunReader& reader, Tick tick);
 void visit_summaries(RunReader& reader, Tick tick_count, const std::function<void(const TickSummary&)>& visit,
                      Tick start_tick = 0);
 
+class Replay;
 class World;
 struct ReplayCost;
 
@@ -100,6 +101,10 @@ class RecordSource {
                                                 std::span<const RegionPlacement> regions) = 0;
   /// For the recomputation of thinned ticks.
   virtual std::shared_ptr<const World> load_world() = 0;
+  /// By default, one in this process.
+  virtual std::unique_ptr<Replay> start_replay(const RunDefinition& definition);
+  /// As ReplaySource::cache_key.
+  virtual uint64_t get_replay_cache_key() const { return 0; }
   /// Throws InputError if this process should not spend `cost` on the thinned `tick`.
   virtual void check_replay_cost(Tick /*tick*/, const ReplayCost& /*cost*/) {}
   /// The committed ticks of a run that was cancelled or has failed, and will commit no more.

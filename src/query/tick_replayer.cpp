@@ -22,72 +22,86 @@ TickSummary read_tick_summary(RunReader& reader, Tick tick) {
   return std::move(summaries.front());
 }
 
-/// Runs with equal definitions have equal states, so they share one.
 struct CachedReplay {
-  CachedReplay(std::shared_ptr<const World> world, const RunDefinition& definition)
-      : model(std::move(world), definition) {}
-
-  const Model model;
-  ThreadPool pool{get_core_count()};
-  std::optional<ReferenceSimulation> simulation;
-  std::chrono::steady_clock::time_point expiry_time;
+  uint64_t cache_key = 0;
+  RunDefinition definition;
+  std::unique_ptr<Replay> replay;
+  /// Of its last request.
+  Tick tick = kNoTick;
+  std::chrono::steady_clock::time_point expiry_time{};
 };
 
 class ReplayCache {
  public:
-  void replay_tick(RunReader& reader, const WorldLoader& load_world, Tick tick,
-                   const std::function<void(const ReferenceSimulation&)>& visit) {
+  ReplayResult replay_tick(RunReader& reader, const ReplaySource& source, Tick tick,
+                           const std::optional<Box3>& box) {
     const Tick retained_tick = find_retained_tick(reader, tick);
     const StateSummary expected = read_tick_summary(reader, tick).state;
     const std::lock_guard lock(mutex_);
     // After an exception, the replay is not put back.
-    std::unique_ptr<CachedReplay> replay = take_replay(reader.get_definition(), load_world);
-    std::optional<ReferenceSimulation>& simulation = replay->simulation;
-    if (!simulation || simulation->get_summary().tick < retained_tick ||
-        simulation->get_summary().tick > tick) {
-      simulation.reset();
-      simulation.emplace(replay->model, replay->pool, false, read_simulation_start(reader, retained_tick));
-    }
-    while (simulation->get_summary().tick < tick) simulation->advance_tick();
-    if (const StateSummary& state = simulation->get_summary().state; state != expected) {
+    CachedReplay cached = take_replay(reader.get_definition(), source);
+    ReplayRequest request{.tick = tick, .box = box};
+    if (cached.tick < retained_tick || cached.tick > tick)
+      request.start = read_simulation_start(reader, retained_tick);
+    ReplayResult result = cached.replay->compute_tick(std::move(request));
+    if (result.state != expected) {
       throw CorruptDataError("the thinned tick {} was recomputed with digest {}, but is committed with {}",
-                             tick, format_hash(state.digest), format_hash(expected.digest));
+                             tick, format_hash(result.state.digest), format_hash(expected.digest));
     }
-    visit(*simulation);
-    replay->expiry_time = std::chrono::steady_clock::now() + kReplayIdleTimeout;
-    replays_.push_back(std::move(replay));
+    cached.tick = tick;
+    cached.expiry_time = std::chrono::steady_clock::now() + kReplayIdleTimeout;
+    replays_.push_back(std::move(cached));
     replay_added_.notify_one();
+    return result;
   }
 
  private:
-  std::unique_ptr<CachedReplay> take_replay(const RunDefinition& definition, const WorldLoader& load_world) {
-    const auto entry = std::ranges::find_if(
-        replays_, [&](const auto& replay) { return replay->model.get_definition() == definition; });
+  CachedReplay take_replay(const RunDefinition& definition, const ReplaySource& source) {
+    std::erase_if(replays_, [](const CachedReplay& cached) { return !cached.replay->is_alive(); });
+    const auto entry = std::ranges::find_if(replays_, [&](const CachedReplay& cached) {
+      return cached.cache_key == source.cache_key && cached.definition == definition;
+    });
     if (entry != replays_.end()) {
-      std::unique_ptr<CachedReplay> replay = std::move(*entry);
+      CachedReplay cached = std::move(*entry);
       replays_.erase(entry);
-      return replay;
+      return cached;
     }
     if (replays_.size() == kMaxCachedReplayCount) replays_.pop_front();
-    return std::make_unique<CachedReplay>(load_world(), definition);
+    return {source.cache_key, definition, source.start_replay()};
   }
 
   void remove_expired_replays(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
     while (replay_added_.wait(lock, stop_token, [this] { return !replays_.empty(); }) &&
            !stop_token.stop_requested()) {
-      const auto expiry_time = replays_.front()->expiry_time;
+      const auto expiry_time = replays_.front().expiry_time;
       replay_added_.wait_until(lock, stop_token, expiry_time, [] { return false; });
-      std::erase_if(replays_, [&](const auto& replay) { return replay->expiry_time <= expiry_time; });
+      std::erase_if(replays_, [&](const auto& replay) { return replay.expiry_time <= expiry_time; });
     }
   }
 
   std::mutex mutex_;
   /// The least recently used first.
-  std::list<std::unique_ptr<CachedReplay>> replays_;
+  std::list<CachedReplay> replays_;
   std::condition_variable_any replay_added_;
   std::jthread expiry_thread_{std::bind_front(&ReplayCache::remove_expired_replays, this)};
 };
+
+ReplayResult replay_tick(RunReader& reader, const ReplaySource& source, Tick tick,
+                         const std::optional<Box3>& box) {
+  try {
+    check_model_version(reader.get_definition());
+  } catch (const InputError& error) {
+    const RunProgress progress = reader.get_progress();
+    throw InputError(
+        "the state of tick {} is not stored: with --retain-ticks, only multiples of {} remain below tick {}. "
+        "It "
+        "cannot be recomputed, because {}",
+        tick, progress.retention_interval_ticks, progress.thinned_tick_count, error.what());
+  }
+  static ReplayCache cache;
+  return cache.replay_tick(reader, source, tick, box);
+}
 
 }  // namespace
 
@@ -103,43 +117,13 @@ ReplayCost estimate_replay_cost(RunReader& reader, Tick tick) {
           tick - retained_tick};
 }
 
-void replay_tick(RunReader& reader, const WorldLoader& load_world, Tick tick,
-                 const std::function<void(const ReferenceSimulation&)>& visit) {
-  try {
-    check_model_version(reader.get_definition());
-  } catch (const InputError& error) {
-    const RunProgress progress = reader.get_progress();
-    throw InputError(
-        "the state of tick {} is not stored: with --retain-ticks, only multiples of {} remain below tick {}. "
-        "It "
-        "cannot be recomputed, because {}",
-        tick, progress.retention_interval_ticks, progress.thinned_tick_count, error.what());
-  }
-  static ReplayCache cache;
-  cache.replay_tick(reader, load_world, tick, visit);
-}
-
-std::vector<Entity> replay_entities(RunReader& reader, const WorldLoader& load_world, Tick tick,
+std::vector<Entity> replay_entities(RunReader& reader, const ReplaySource& source, Tick tick,
                                     const Box3& box) {
-  std::vector<Entity> entities;
-  replay_tick(reader, load_world, tick, [&](const ReferenceSimulation& simulation) {
-    for (const ReferenceSimulation::Tile& tile : simulation.get_tiles()) {
-      std::ranges::copy_if(tile.entities, std::back_inserter(entities),
-                           [&](const Entity& entity) { return box.contains(entity.position); });
-    }
-  });
-  std::ranges::sort(entities, {}, &Entity::id);
-  return entities;
+  return replay_tick(reader, source, tick, box).entities;
 }
 
-std::vector<Bytes> replay_density_records(RunReader& reader, const WorldLoader& load_world, Tick tick) {
-  const DensityGrid grid = choose_density_grid(reader.get_catalog_header());
-  std::vector<Bytes> payloads;
-  replay_tick(reader, load_world, tick, [&](const ReferenceSimulation& simulation) {
-    for (const ReferenceSimulation::Tile& tile : simulation.get_tiles())
-      payloads.push_back(encode_density(grid, simulation.get_model().get_world().get_mesh(), tile.entities));
-  });
-  return payloads;
+std::vector<Bytes> replay_density_records(RunReader& reader, const ReplaySource& source, Tick tick) {
+  return replay_tick(reader, source, tick, std::nullopt).density_records;
 }
 
 }  // namespace throng

@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "query/replay.h"
 #include "query/run_reader.h"
-#include "reference/reference_simulation.h"
 
 // Recomputes the ticks that retention has thinned (docs/protocol.md#retention).
 
@@ -24,20 +24,21 @@ struct ReplayCost {
 /// `tick` is thinned.
 ReplayCost estimate_replay_cost(RunReader& reader, Tick tick);
 
-using WorldLoader = std::function<std::shared_ptr<const World>()>;
+struct ReplaySource {
+  std::function<std::unique_ptr<Replay>()> start_replay;
+  /// Runs share a replay if their definitions and these keys are equal. A process that serves several users
+  /// gives each run its own, because an uploaded run may have other states than its definition gives.
+  uint64_t cache_key = 0;
+};
 
-/// Steps the whole world from the retained tick before the thinned `tick`, on all cores, and calls `visit`
-/// with the result. Throws InputError for a run of another model version, and CorruptDataError unless the
-/// result has the committed digest.
+/// As RunReader::read_entities and RunReader::read_density_records. They step the whole world from the
+/// retained tick before the thinned `tick`. They throw InputError for a run of another model version, and
+/// CorruptDataError unless the result has the committed digest.
 ///
-/// A process replays one tick at a time. It keeps the models and the last ticks of two runs for a minute, so
-/// that a later tick of the same interval costs only the steps in between.
-void replay_tick(RunReader& reader, const WorldLoader& load_world, Tick tick,
-                 const std::function<void(const ReferenceSimulation&)>& visit);
-
-/// As RunReader::read_entities and RunReader::read_density_records, with replay_tick.
-std::vector<Entity> replay_entities(RunReader& reader, const WorldLoader& load_world, Tick tick,
+/// A process replays one tick at a time. It keeps the models and the last ticks of two runs for a minute,
+/// so that a later tick of the same interval costs only the steps in between.
+std::vector<Entity> replay_entities(RunReader& reader, const ReplaySource& source, Tick tick,
                                     const Box3& box);
-std::vector<Bytes> replay_density_records(RunReader& reader, const WorldLoader& load_world, Tick tick);
+std::vector<Bytes> replay_density_records(RunReader& reader, const ReplaySource& source, Tick tick);
 
 }  // namespace throng

@@ -52,7 +52,8 @@ class HttpRunReader final : public RunReader {
     } catch (const InputError& error) {
       if (!can_replay_tick(tick)) throw;
       spdlog::debug("recomputing tick {} here: {}", tick, error.what());
-      return replay_entities(*this, [this] { return fetch_world(); }, tick, box);
+      return replay_entities(*this, {[this] { return make_local_replay(fetch_world(), definition_); }}, tick,
+                             box);
     }
   }
 

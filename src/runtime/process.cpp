@@ -30,6 +30,23 @@ std::vector<char*> make_argument_pointers(const CommandLine& command) {
   return pointers;
 }
 
+/// Destroys `actions`, which set up the standard descriptors. The process inherits no other.
+pid_t spawn_with_actions(const std::filesystem::path& executable, const CommandLine& command,
+                         posix_spawn_file_actions_t& actions, int16_t flags) {
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, flags);
+  pid_t pid = 0;
+  const int error = ::posix_spawn(&pid, executable.c_str(), &actions, &attributes,
+                                  make_argument_pointers(command).data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0)
+    throw std::system_error(error, std::generic_category(), "cannot start " + executable.string());
+  return pid;
+}
+
 /// The holder of the lock on `path`; not positive for a process of another machine or container.
 std::optional<pid_t> query_lock(const std::filesystem::path& path) {
   const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -145,18 +162,16 @@ pid_t spawn_process(const std::filesystem::path& executable, const CommandLine& 
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND,
                                    kFileMode);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, is_detached ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
-  pid_t pid = 0;
-  const int error = ::posix_spawn(&pid, executable.c_str(), &actions, &attributes,
-                                  make_argument_pointers(command).data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0)
-    throw std::system_error(error, std::generic_category(), "cannot start " + executable.string());
-  return pid;
+  return spawn_with_actions(executable, command, actions,
+                            is_detached ? POSIX_SPAWN_SETSID : POSIX_SPAWN_SETPGROUP);
+}
+
+pid_t spawn_child_process(const std::filesystem::path& executable, const CommandLine& command,
+                          const FileDescriptor& input) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
+  return spawn_with_actions(executable, command, actions, 0);
 }
 
 void bind_lifetime_to_parent(pid_t parent) {

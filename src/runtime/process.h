@@ -56,6 +56,10 @@ void watch_lock_file(const std::filesystem::path& lock_path, pid_t pid);
 pid_t spawn_process(const std::filesystem::path& executable, const CommandLine& command,
                     const std::filesystem::path& log_path, bool is_detached);
 
+/// Starts `executable` with `input` as its standard input. It inherits standard output and standard error.
+pid_t spawn_child_process(const std::filesystem::path& executable, const CommandLine& command,
+                          const FileDescriptor& input);
+
 /// Has the kernel kill this process when `parent`, which started it, ends.
 void bind_lifetime_to_parent(pid_t parent);
 

@@ -40,6 +40,8 @@ void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
 }
 
 void FrameAudit::verify_batch(const HistoryBatch& batch) {
+  if (!batch.counters.has_valid_cpu_seconds())
+    throw CorruptDataError("cpu_seconds is {}, expected a duration", batch.counters.cpu_seconds);
   const Retention& retention = batch.retention;
   if (retention.thinned_tick_count != 0 && retention.interval_ticks == 0)
     throw CorruptDataError("{} ticks are thinned without an interval", retention.thinned_tick_count);

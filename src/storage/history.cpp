@@ -58,6 +58,8 @@ bool History::apply_batch(ByteSpan payload) {
       commits_.append_value(last_commit_.emplace(commit));
   }
   counters_ = batch.counters;
+  // An earlier release has stored the uploaded value unchecked.
+  if (!counters_.has_valid_cpu_seconds()) counters_.cpu_seconds = 0;
   if (batch.retention.thinned_tick_count >= retention_.thinned_tick_count) retention_ = batch.retention;
   if (batch.final_tick) final_tick_ = batch.final_tick;
   return true;

@@ -64,6 +64,8 @@ struct RunCounters {
   uint64_t split_count = 0;
   uint64_t merge_count = 0;
 
+  /// False for a value that JSON cannot represent, also in a sum over all runs.
+  bool has_valid_cpu_seconds() const { return cpu_seconds >= 0 && cpu_seconds < 1e18; }
   bool operator==(const RunCounters&) const = default;
 };
 

@@ -1,10 +1,12 @@
 import json
+import os
 import re
 import shutil
+import signal
 import urllib.request
 
 import pytest
-from throng_cli import call_throng, run_throng, serve_runs
+from throng_cli import call_throng, is_running, list_children, run_throng, serve_runs, wait_until
 
 
 def measure_stored_bytes(run):
@@ -108,3 +110,21 @@ def test_a_cluster_recomputes_thinned_ticks_for_reads_and_forks(cluster, scenari
     fork = run_throng("fork", thinned, "--tick", 107, "--close", "north", "--wait").strip()
     assert run_throng("digest", fork) == run_throng("digest", closed)
     assert run_throng("read", fork, "--tick", 120) == run_throng("read", closed, "--tick", 120)
+
+
+def test_the_leader_recomputes_each_runs_thinned_ticks_in_a_process_of_its_own(cluster, scenario):
+    runs = [cluster.submit_run(scenario, "--retain-ticks", 20, "--wait") for _ in range(2)]
+
+    def list_replay_processes():
+        coordinators = cluster.list_processes("coordinator")
+        return [pid for coordinator in coordinators for pid in list_children(coordinator["pid"])]
+
+    expected = fetch_bytes(f"{runs[0]}/ticks/33/entities.bin")
+    (first_pid,) = list_replay_processes()
+    os.kill(first_pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(first_pid))
+    assert [fetch_bytes(f"{run}/ticks/33/entities.bin") for run in runs] == [expected, expected]
+    pids = list_replay_processes()
+    assert len(pids) == 2
+    cluster.kill_processes(cluster.list_processes("coordinator"))
+    wait_until(lambda: not any(is_running(pid) for pid in pids))

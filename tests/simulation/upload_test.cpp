@@ -267,6 +267,22 @@ SIMULATION_TEST(UploadTest, CopiesAreOnTwoHostsWhoseNodeIdsAreDistant) {
   cluster.check_disks(kUploadedRun, 2);
 }
 
+SIMULATION_TEST(UploadTest, RefusesCountersThatAStatusCannotHold) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.finish_run();
+  UploadClient client(cluster);
+  using Limits = std::numeric_limits<double>;
+  for (const double seconds : {Limits::quiet_NaN(), Limits::infinity(), Limits::max(), -1.0}) {
+    client.filter_part = [seconds](UploadPart& part) {
+      if (auto* const batch = std::get_if<HistoryBatch>(&part)) batch->counters.cpu_seconds = seconds;
+      return true;
+    };
+    EXPECT_THAT([&] { client.upload_run(); }, testing::ThrowsMessage<InputError>(HasSubstr("cpu_seconds")));
+  }
+  EXPECT_EQ(cluster.find_run_status(kUploadedRun).value().committed_tick_count, 0);
+}
+
 SIMULATION_TEST(UploadTest, CommitsNoTickWhoseRecordsDoNotMatchItsSummary) {
   TestCluster cluster;
   cluster.start_run();

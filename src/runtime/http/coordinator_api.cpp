@@ -9,6 +9,7 @@
 #include "runtime/http/run_routes.h"
 #include "runtime/http/upload_routes.h"
 #include "runtime/http/world_upload.h"
+#include "runtime/replay_process.h"
 #include "storage/entity_codec.h"
 #include "storage/run_directory.h"
 
@@ -18,7 +19,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxCachedReaderCount = 8;
-/// These bound the leader's memory for a thinned tick at about 0.5 GB besides the model, and its time at
+/// These bound the memory for a thinned tick at about 0.5 GB besides the model, and its time at
 /// about 20 s.
 constexpr uint64_t kMaxReplayedEntityCount = 2'000'000;
 constexpr uint64_t kMaxReplayedStepsPerCore = 40'000'000;
@@ -56,6 +57,12 @@ class LiveRecordSource final : public RecordSource {
   std::shared_ptr<const World> load_world() override {
     return view_world(proxy_.open_run_file(run_, RunFile::kWorld));
   }
+
+  std::unique_ptr<Replay> start_replay(const RunDefinition& definition) override {
+    return start_replay_process(*load_world(), definition);
+  }
+
+  uint64_t get_replay_cache_key() const override { return run_; }
 
   void check_replay_cost(Tick tick, const ReplayCost& cost) override {
     if (cost.entity_count <= kMaxReplayedEntityCount &&

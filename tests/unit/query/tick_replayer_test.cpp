@@ -40,7 +40,9 @@ class ThinnedRun final : public RecordSource {
     throw std::logic_error("the test reads no record range");
   }
   std::shared_ptr<const World> load_world() override { return world_; }
+  uint64_t get_replay_cache_key() const override { return cache_key; }
 
+  uint64_t cache_key = 0;
   RunDefinition definition;
   HistoryBatch batch{.layouts = {{.regions = {{.box = kEverywhere}}}},
                      .commits = {{kTickCount - 1}},
@@ -74,6 +76,25 @@ TEST(TickReplayer, RefusesAResultWithAnotherDigestThanTheCommittedOne) {
   const std::unique_ptr<RunReader> reader = open_thinned_run(run);
   EXPECT_THROW(reader->read_entities(60, {{0, 0, 0}, {1, 1, 1}}), CorruptDataError);
   EXPECT_TRUE(reader->read_entities(61, kEverywhere) == run->states[61]);
+}
+
+TEST(TickReplayer, RunsWithDifferentCacheKeysShareNoSimulation) {
+  const auto run = std::make_shared<ThinnedRun>(4);
+  const auto uploaded_run = std::make_shared<ThinnedRun>(4);
+  uploaded_run->cache_key = 1;
+  // The uploaded states are consistent with the definition from tick 50 on, but lack an agent.
+  std::vector<Entity>& entities = uploaded_run->states[50];
+  entities.erase(std::ranges::find_if(entities, &Entity::is_agent));
+  uploaded_run->batch.ticks[50].state = summarize_entities(entities);
+  const Model model(run->load_world(), run->definition);
+  ThreadPool pool(1);
+  ReferenceSimulation simulation(model, pool, false,
+                                 read_simulation_start(*open_thinned_run(uploaded_run), 50));
+  simulation.advance_tick();
+  uploaded_run->batch.ticks[51] = simulation.get_summary();
+  EXPECT_TRUE(open_thinned_run(uploaded_run)->read_entities(51, kEverywhere) ==
+              simulation.collect_entities());
+  EXPECT_TRUE(open_thinned_run(run)->read_entities(52, kEverywhere) == run->states[52]);
 }
 
 TEST(TickReplayer, RefusesAnotherModelVersionButReadsItsRetainedTicks) {

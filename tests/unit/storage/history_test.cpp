@@ -50,6 +50,12 @@ TEST(History, ALaterGenerationReplacesTicksAndOnlyMarkedTicksAreCommitted) {
   }
 }
 
+TEST(History, StoredCpuSecondsThatAreNotANumberReadAsZero) {
+  History history;
+  history.apply_batch(encode_history_batch({.counters = {std::numeric_limits<double>::quiet_NaN(), 3}}));
+  EXPECT_EQ(history.get_counters(), (RunCounters{0, 3}));
+}
+
 TEST(History, RejectsAGapAndAnotherDigest) {
   History history;
   EXPECT_TRUE(history.apply_batch(encode_history_batch(make_batch(1, 0, 0, 4))));
