@@ -154,6 +154,33 @@ def test_an_unfinished_run_is_copied_once_it_is_cancelled(cluster, long_scenario
     assert run_throng("digest", uploaded) == run_throng("digest", run)
 
 
+def test_an_interrupted_upload_is_continued_only_from_its_own_directory(cluster, scenario, tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    run_throng("run", scenario, "--ticks", 20, "--output", first)
+    shutil.copytree(first, second)
+
+    def make_arguments(directory):
+        return ("cluster", "upload", directory, "--cluster", cluster.url, "--name", directory.name)
+
+    # Without its records, the upload waits after it has listed its run.
+    paths = list(first.glob("nodes/*/runs/*/state-*.segment"))
+    for path in paths:
+        path.rename(path.with_suffix(".hidden"))
+    with subprocess.Popen(make_command(*make_arguments(first))) as upload:
+        try:
+            (interrupted,) = wait_until(
+                lambda: [run for run in cluster.get_status()["runs"] if "upload" in run["waiting_reason"]]
+            )
+        finally:
+            upload.kill()
+    for path in paths:
+        path.with_suffix(".hidden").rename(path)
+    assert cluster.get_run_status(run_throng(*make_arguments(second)).strip())["name"] == "second"
+    cluster.kill_processes([cluster.find_leader()])
+    assert run_throng(*make_arguments(first)).strip().endswith(interrupted["run"])
+    assert [run["state"] for run in cluster.get_status()["runs"]] == ["finished", "finished"]
+
+
 @pytest.mark.parametrize("damage", ["reference", "world"])
 def test_an_unusable_directory_is_refused(cluster, reference_run, scenario, tmp_path, damage):
     directory = reference_run

@@ -209,9 +209,14 @@ std::string ClusterClient::get_default_owner() const {
   return name.empty() ? get_user_name() : name;
 }
 
+std::string ClusterClient::resolve_owner(const std::string& label) const {
+  const bool is_user = credentials_ && read_client_identity(*credentials_).role == Role::kUser;
+  return label.empty() || is_user ? get_default_owner() : label;
+}
+
 void ClusterClient::submit_run(RunRequest request, ByteSpan world) {
   THRONG_CHECK(request.run != 0);
-  if (request.labels.owner.empty()) request.labels.owner = get_default_owner();
+  request.labels.owner = resolve_owner(request.labels.owner);
   // If the leader changes between the requests, the new one lacks the world file and answers with status 503.
   retry_while_unavailable(2 * leader_timeout_, [&] {
     if (!world.empty())

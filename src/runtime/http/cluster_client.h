@@ -28,6 +28,8 @@ class ClusterClient {
   RunStatus get_run_status(RunId run);
   /// The user that the certificate names, or else the login name.
   std::string get_default_owner() const;
+  /// The owner of a run that is submitted with `label`, which the leader ignores for a user's certificate.
+  std::string resolve_owner(const std::string& label) const;
   /// Uploads `world`, a world file, unless it is empty. `request.run` is not zero.
   void submit_run(RunRequest request, ByteSpan world);
 

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/hash.h"
 #include "base/stream_hasher.h"
 #include "runtime/http/api_json.h"
 #include "runtime/process.h"
@@ -35,19 +36,30 @@ class ClusterTarget final : public TransferTarget {
   const std::string path_;
 };
 
-std::optional<RunId> find_interrupted_upload(ClusterClient& client, const RunRequest& request) {
+/// Identifies the directory, its contents and the labels. It is the low half of the run's ID, because a
+/// status has the IDs even of runs that the leader has not loaded.
+uint32_t compute_upload_fingerprint(const std::filesystem::path& directory, RunReader& source,
+                                    const RunRequest& request) {
+  const RunProgress progress = source.get_progress();
+  const std::string text =
+      fmt::format("{}\n{}\n{}\n{}\n{} {} {}", std::filesystem::canonical(directory).string(),
+                  request.labels.name, request.labels.owner, serialize_run_definition(request.definition),
+                  progress.committed_tick_count, progress.is_finished, progress.retained_tick_count);
+  return static_cast<uint32_t>(compute_checksum(view_as_bytes(text)));
+}
+
+/// The ID of the interrupted upload with `fingerprint`, or else a new one.
+RunId choose_upload_id(ClusterClient& client, const RunRequest& request, uint32_t fingerprint) {
   for (const RunStatus& status : client.get_status().runs) {
-    if (status.waiting_reason != format_wait({WaitReason::kUpload}) ||
-        status.labels.owner != request.labels.owner)
-      continue;
-    const std::string path = "/runs/" + format_run_id(status.run);
-    const RunProgress progress = nlohmann::json::parse(client.send_request("GET", path));
-    if (parse_run_definition(client.send_request("GET", path + "/definition")) == request.definition &&
-        (progress.committed_tick_count == 0 ||
-         progress.retained_tick_count == request.options.retained_tick_count))
+    if (status.state != RunState::kQueued || static_cast<uint32_t>(status.run) != fingerprint) continue;
+    // The leader has the labels once it has answered with the definition.
+    const std::string definition =
+        client.send_request("GET", "/runs/" + format_run_id(status.run) + "/definition");
+    if (parse_run_definition(definition) == request.definition &&
+        client.get_run_status(status.run).labels.owner == request.labels.owner)
       return status.run;
   }
-  return std::nullopt;
+  return std::max<RunId>(generate_run_id() >> 32, 1) << 32 | fingerprint;
 }
 
 /// Returns whether the run has ended. A failure of a node or of the leader ends the attempt's generation.
@@ -81,12 +93,12 @@ RunId upload_run(const std::filesystem::path& directory, ClusterClient& client, 
   if (is_file_locked(get_run_lock_path(directory)))
     throw UnavailableError("{} is being written; wait for that to end", directory.string());
   const std::unique_ptr<RunReader> source = open_run_directory(directory);
-  if (labels.owner.empty()) labels.owner = client.get_default_owner();
+  labels.owner = client.resolve_owner(labels.owner);
   RunRequest request{
       .definition = manifest.definition,
       .options = {.retained_tick_count = source->get_progress().retained_tick_count, .is_uploaded = true},
       .labels = std::move(labels)};
-  request.run = find_interrupted_upload(client, request).value_or(generate_run_id());
+  request.run = choose_upload_id(client, request, compute_upload_fingerprint(directory, *source, request));
   const MappedBytes world = get_system_file_system().map_file(get_world_path(directory));
   if (const Hash128 hash = compute_file_hash(world.bytes); hash != request.definition.world_hash)
     request.world_file_hash = hash;
