@@ -5,13 +5,16 @@
 
 #include "base/thread_pool.h"
 #include "storage/record_range.h"
+#include "storage/untrusted_history.h"
 
 namespace throng {
 namespace {
 
 /// Each window adds one snapshot per region.
 constexpr Tick kMaxWindowTickCount = 2000;
+/// These leave room for the ticks up to the next retained one, within the limits of an uploaded batch.
 constexpr size_t kMaxWindowTableBytes = 4 << 20;
+constexpr size_t kMaxWindowCountEntryCount = kMaxUploadedBatchCountEntryCount / 8;
 /// The estimated records that one thread holds, and the most of one region in a window.
 constexpr double kMaxTaskBytes = 8 << 20;
 
@@ -53,8 +56,9 @@ class RunCopier {
                        .ticks = read_summaries(first_tick),
                        .counters = progress_.counters,
                        .retention = retention_};
-    const Tick last_tick = batch.ticks.back().tick;
     batch.layouts = read_layouts(batch.ticks);
+    limit_region_count(batch);
+    const Tick last_tick = batch.ticks.back().tick;
     const std::vector<std::vector<RegionSpan>> tasks = divide_spans(list_spans(batch));
     pool_.run_loop(tasks.size(), [&](size_t index, size_t) { copy_spans(tasks[index], batch.layouts); });
 
@@ -68,6 +72,17 @@ class RunCopier {
   }
 
  private:
+  /// Ends `batch` before the first layout that exceeds the limit of an upload, but keeps one.
+  static void limit_region_count(HistoryBatch& batch) {
+    size_t region_count = batch.layouts.front().regions.size();
+    const auto layout = std::find_if(batch.layouts.begin() + 1, batch.layouts.end(), [&](const Layout& next) {
+      return (region_count += next.regions.size()) > kMaxUploadedBatchRegionCount;
+    });
+    if (layout == batch.layouts.end()) return;
+    batch.ticks.resize(layout->first_tick - batch.ticks.front().tick);
+    batch.layouts.erase(layout, batch.layouts.end());
+  }
+
   /// A window starts at a tick that has its state.
   std::vector<TickSummary> read_summaries(Tick first_tick) {
     constexpr Tick kPageTickCount = 250;
@@ -75,6 +90,7 @@ class RunCopier {
     std::vector<TickSummary> summaries;
     double region_bytes = 0;
     size_t table_bytes = 0;
+    size_t entry_count = 0;
     for (Tick tick = first_tick; tick < get_tick_count();) {
       std::vector<TickSummary> page =
           source_.get_summaries(tick, std::min(kPageTickCount, get_tick_count() - tick));
@@ -82,11 +98,14 @@ class RunCopier {
       for (TickSummary& summary : page) {
         if (retention_.has_state(tick++)) {
           if (summaries.size() >= kMaxWindowTickCount || region_bytes >= kMaxTaskBytes ||
-              table_bytes >= kMaxWindowTableBytes)
+              table_bytes >= kMaxWindowTableBytes || entry_count >= kMaxWindowCountEntryCount)
             return summaries;
           region_bytes += static_cast<double>(summary.stored_bytes) / region_count;
         }
         table_bytes += summary.congestion_table.size();
+        entry_count += summary.tally.exit_counts.get_entries().size() +
+                       summary.tally.door_counts.get_entries().size() +
+                       summary.tally.cohort_removal_counts.get_entries().size();
         summaries.push_back(std::move(summary));
       }
     }

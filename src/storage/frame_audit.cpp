@@ -1,6 +1,7 @@
 #include "storage/frame_audit.h"
 
 #include "storage/frame_layout.h"
+#include "storage/untrusted_history.h"
 
 namespace throng {
 namespace {
@@ -20,9 +21,10 @@ void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
   visit_frames(frames, [&](ByteSpan frame) {
     const auto [header, entries] = verify_frame(frame);
     if (header.run != run_ || header.generation != generation_ || header.epoch == kRefillEpoch ||
-        header.tick < first_tick_) {
+        header.tick < first_tick_ || header.tick - first_tick_ >= kMaxUploadedBatchTickCount) {
       throw CorruptDataError(
-          "a frame has run {:016x}, generation {} and tick {}; expected {:016x}, {} and at least {}",
+          "a frame has run {:016x}, generation {} and tick {}; expected {:016x}, {} and a tick of the batch "
+          "from {}",
           header.run, header.generation, header.tick, run_, generation_, first_tick_);
     }
     TickSums& sums = sums_[header.tick];

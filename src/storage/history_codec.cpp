@@ -7,6 +7,7 @@
 #include "storage/compression.h"
 #include "storage/frame.h"
 #include "storage/protobuf.h"
+#include "storage/untrusted_history.h"
 
 namespace throng {
 namespace {
@@ -30,6 +31,8 @@ SparseCounts read_counts(const stored::SparseCounts& message) {
   SparseCounts counts;
   uint32_t index = 0;
   for (int row = 0; row < message.counts_size(); ++row) {
+    // Each index that is out of order would move all later entries.
+    if (message.index_steps(row) > kNoIndex - index) throw CorruptDataError("count indices do not ascend");
     index += message.index_steps(row);
     counts.add_count(index, message.counts(row));
   }
@@ -42,8 +45,9 @@ stored::Layout parse_layout(ByteSpan bytes) {
   return parse_message<stored::Layout>(read_block(reader, kMaxLayoutSize, buffer));
 }
 
-/// The bytes of each occurrence of the length-delimited field `field_number`, within the valid `message`.
-std::vector<ByteSpan> locate_fields(ByteSpan message, int field_number) {
+/// The bytes of each occurrence of the length-delimited field `field_number`, within `message`. Throws
+/// CorruptDataError if there are over `max_count`.
+std::vector<ByteSpan> locate_fields(ByteSpan message, int field_number, size_t max_count = SIZE_MAX) {
   using google::protobuf::internal::WireFormatLite;
   google::protobuf::io::CodedInputStream input(message.data(), static_cast<int>(message.size()));
   std::vector<ByteSpan> fields;
@@ -51,7 +55,10 @@ std::vector<ByteSpan> locate_fields(ByteSpan message, int field_number) {
     ByteReader reader(message.subspan(input.CurrentPosition()));
     if (tag == WireFormatLite::MakeTag(field_number, WireFormatLite::WIRETYPE_LENGTH_DELIMITED))
       fields.push_back(reader.read_bytes(reader.read_varint()));
-    WireFormatLite::SkipField(&input, tag);
+    if (fields.size() > max_count)
+      throw CorruptDataError("field {} occurs over {} times", field_number, max_count);
+    if (!WireFormatLite::SkipField(&input, tag))
+      throw CorruptDataError("a field has tag {} and is malformed", tag);
   }
   return fields;
 }
@@ -257,6 +264,44 @@ HistoryBatch decode_history_batch(ByteSpan bytes) {
   for (const BatchIndex::LayoutEntry& entry : index.layouts)
     index.batch.layouts.push_back(decode_layout(entry.bytes));
   return std::move(index.batch);
+}
+
+HistoryBatch decode_untrusted_history_batch(ByteSpan bytes) {
+  const auto check_limit = [](std::string_view unit, size_t count, size_t max_count) {
+    if (count > max_count) throw CorruptDataError("the batch has over {} {}", max_count, unit);
+  };
+  check_limit("bytes", bytes.size(), kMaxUploadedBatchBytes);
+  const auto list_fields = [&](int number) {
+    return locate_fields(bytes, number, kMaxUploadedBatchTickCount);
+  };
+  size_t remaining_bytes = kMaxUploadedBatchBytes;
+  Bytes buffer;
+  const auto decompress_block = [&](ByteSpan block) {
+    ByteReader reader(block);
+    const ByteSpan contents = read_block(reader, remaining_bytes, buffer);
+    remaining_bytes -= contents.size();
+    return contents;
+  };
+  list_fields(stored::HistoryBatch::kCommitsFieldNumber);
+  size_t entry_count = 0;
+  for (const ByteSpan field : list_fields(stored::HistoryBatch::kTicksFieldNumber)) {
+    const auto summary = parse_message<stored::TickSummary>(field);
+    if (!summary.congestion_table().empty()) decompress_block(view_as_bytes(summary.congestion_table()));
+    entry_count += summary.exit_counts().counts_size() + summary.door_counts().counts_size() +
+                   summary.cohort_removal_counts().counts_size();
+    check_limit("counts", entry_count, kMaxUploadedBatchCountEntryCount);
+  }
+  size_t region_count = 0;
+  size_t host_count = 0;
+  for (const ByteSpan field : list_fields(stored::HistoryBatch::kLayoutsFieldNumber)) {
+    const ByteSpan layout = decompress_block(field);
+    host_count += locate_fields(layout, stored::Layout::kHostsFieldNumber,
+                                2 * kMaxUploadedBatchRegionCount - host_count)
+                      .size();
+    region_count += parse_message<stored::Layout>(layout).key_steps_size();
+    check_limit("regions", region_count, kMaxUploadedBatchRegionCount);
+  }
+  return decode_history_batch(bytes);
 }
 
 BatchKey parse_batch_key(ByteSpan bytes) {

@@ -1,10 +1,13 @@
 #include "runtime/http/upload_routes.h"
 
+#include <mutex>
+
 #include "base/number_text.h"
 #include "runtime/http/admission.h"
 #include "runtime/http/api_json.h"
 #include "runtime/http/run_ownership.h"
 #include "runtime/http/run_routes.h"
+#include "storage/untrusted_history.h"
 
 namespace throng {
 namespace {
@@ -23,8 +26,11 @@ Bytes read_upload_part(const HttpRequest& request) {
 }
 
 HistoryBatch parse_uploaded_batch(ByteSpan bytes) {
+  // A decoded batch can be ten times as large.
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
   try {
-    return decode_history_batch(bytes);
+    return decode_untrusted_history_batch(bytes);
   } catch (const CorruptDataError& error) {
     throw InputError("the uploaded history is invalid: {}", error.what());
   }

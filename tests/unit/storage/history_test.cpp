@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/untrusted_history.h"
+
 namespace throng {
 namespace {
 
@@ -54,6 +56,22 @@ TEST(History, StoredCpuSecondsThatAreNotANumberReadAsZero) {
   History history;
   history.apply_batch(encode_history_batch({.counters = {std::numeric_limits<double>::quiet_NaN(), 3}}));
   EXPECT_EQ(history.get_counters(), (RunCounters{0, 3}));
+}
+
+TEST(History, AnUntrustedBatchIsDecodedOnlyWithinTheLimits) {
+  const auto decode_batch = [](const HistoryBatch& batch) {
+    return decode_untrusted_history_batch(encode_history_batch(batch));
+  };
+  const TickSummary table_summary{.congestion_table = Bytes(kMaxUploadedBatchBytes / 4)};
+  const Layout layout{.regions = std::vector<RegionPlacement>(kMaxUploadedBatchRegionCount / 2)};
+  const HistoryBatch batch{.ticks = {table_summary}, .layouts = {layout, layout}};
+  EXPECT_TRUE(decode_batch(batch) == batch);
+  EXPECT_THROW(decode_batch({.ticks = std::vector(5, table_summary)}), CorruptDataError);
+  EXPECT_THROW(decode_batch({.layouts = std::vector(3, layout)}), CorruptDataError);
+  EXPECT_THROW(decode_batch({.ticks = std::vector<TickSummary>(kMaxUploadedBatchTickCount + 1)}),
+               CorruptDataError);
+  EXPECT_THROW(decode_batch({.commits = std::vector<CommitMark>(kMaxUploadedBatchTickCount + 1)}),
+               CorruptDataError);
 }
 
 TEST(History, RejectsAGapAndAnotherDigest) {
