@@ -8,3 +8,21 @@
 - **Failed attempt.** Discounting the tolls of the next 16 passages as well left 164 stragglers in the metro of 20,000, against 97.
 - **Cost.** A slow walker avoids a distant queue as a typical one does, although waiting could be faster for it.
 - **Test.** `ProgressTest.NobodyCirclesInHalls`, `NobodyCirclesInAField` and `NobodyCirclesInStreets`.
+
+## Shuttling between neighbouring gates
+
+With that fix and those of [F2](F2-pedestrians-circle.md), 57 residents of the metro of 20,000 still walked over 3 km. A trace of their choices showed two more causes.
+
+| Cause | Fix | Residents over 3 km; over 2 km | Stragglers; longest episode |
+| --- | --- | --- | --- |
+| | None | 57; 452 | 75; 460 s |
+| A queue spreads over the cross-sections round its gate. Somebody 3 m from the gate, but across one of them, counted the whole toll and left | Passages within 20 m on the free route count with the wait behind those who are nearer | 0; 2 | 96; 1,220 s |
+| A wait in the walker's room counts 10% more, and its toll does not. So the queue of the next room always seemed shorter | Turning back costs that 10% too | 0; 0 | 4; 400 s |
+| With the way back penalised, the walker took its neighbour into the same room | That costs the same | 0; 2 | 7; 340 s |
+
+The last fix changes little in this metro, but ends a cycle in a random park. A range of 60 or 150 m instead of 20 m gained nothing beyond the spread of the seeds.
+
+- **Cost.** A choice near a queue follows up to three more passages. Over all of these fixes, `route_choice_sweep.py --first-layout 1000` has a mean time of 126.3 s instead of 125.7,
+  and a greatest ratio of 1.133 instead of 1.151.
+- **Tests.** `ProgressTest.AWalkerBesideTheFrontOfAQueueInTheNextRoomDoesNotLeaveIt` and `NobodyCirclesInAPark`.
+- **Remainder.** In three seeds of that metro, 6 or 7 pedestrians move about the edge of a queue for 3 to 9 minutes. Their choices were not traced.

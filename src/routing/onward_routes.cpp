@@ -15,6 +15,14 @@ constexpr float kMaxReturnMm = 25000;
 
 }  // namespace
 
+bool is_return_passage(const RouteGraph& graph, uint32_t previous, uint32_t next) {
+  const Passage& passage = graph.passages[previous];
+  return next == passage.reverse ||
+         (passage.source_room != passage.target_room &&
+          graph.passages[next].target_room == passage.source_room &&
+          measure_box_distance(passage.bounds, graph.passages[next].bounds) < kMaxReturnMm);
+}
+
 OnwardRoutes::OnwardRoutes(const FieldContext& context, const RouteQuery& query, const FieldArea& area,
                            std::shared_ptr<const OnwardRoutes> free_routes)
     : world_(context.world),
@@ -51,12 +59,7 @@ bool OnwardRoutes::is_returning(uint32_t anchor) const {
   const uint32_t crossing = get_field().find_next_crossing(anchor);
   if (crossing == kNoIndex) return false;
   const RouteGraph& graph = query_.graph;
-  const Passage& passage = graph.passages[graph.anchors[anchor].passage];
-  const uint32_t next = graph.anchors[crossing].passage;
-  return next == passage.reverse ||
-         (passage.source_room != passage.target_room &&
-          graph.passages[next].target_room == passage.source_room &&
-          measure_box_distance(passage.bounds, graph.passages[next].bounds) < kMaxReturnMm);
+  return is_return_passage(graph, graph.anchors[anchor].passage, graph.anchors[crossing].passage);
 }
 
 std::vector<PassageOption> OnwardRoutes::list_options(uint32_t patch) const {

@@ -83,6 +83,10 @@ class PassageChooser {
 
   /// `onward_cost` includes `onward_delay`, and both are those of the typical speed.
   Candidate make_candidate(uint32_t passage, float distance, float onward_cost, float onward_delay) const;
+  /// The cost that queues add beyond `anchor`. A queue that reaches back over the free passage can have the
+  /// walker near its front, so it counts with the wait behind those who are nearer, if that is below its
+  /// toll.
+  float compute_onward_delay(uint32_t anchor) const;
   /// The candidate that crosses its passage at `anchor`, with the queues beyond that the walker knows.
   Candidate evaluate_anchor(uint32_t anchor, float distance, float onward_cost) const;
   /// The cost is infinite if the passage is out of reach or does not lead to the destination.

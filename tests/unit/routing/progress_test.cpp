@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "model/core/congestion_table.h"
 #include "point_walker.h"
 #include "routing/route_graph.h"
 #include "seeded_layout.h"
@@ -102,6 +103,27 @@ SeededLayout make_district(uint32_t seed, DistrictKind kind) {
   return layout;
 }
 
+/// A field whose only exits are neighbouring gates with about equal queues.
+SeededLayout make_park(uint32_t seed) {
+  SeededLayout layout(seed);
+  const double size = layout.draw_real(200, 300);
+  layout.sketch.add_level("ground", 0, {make_box(0, 0, size, size)});
+  add_visitors(layout, make_box(20, 20, size - 20, size - 20), 15);
+  const double x = layout.draw_real(40, size - 90);
+  const double y = layout.draw_real(40, size - 90);
+  const double pitch = layout.draw_real(25, 50);
+  int gate = 0;
+  for (const auto [gate_x, gate_y] : make_box(x, y, x + pitch, y + pitch)) {
+    const std::string id = fmt::format("gate-{}", gate++);
+    layout.sketch.add_area("exits", id, "ground", make_box(gate_x, gate_y, gate_x + 1.4, gate_y + 1.1),
+                           "flow_limit: 0.04");
+    layout.sketch.add_area("groups", id + "-queue", "ground",
+                           make_box(gate_x - 6, gate_y - 6, gate_x + 6, gate_y - 1),
+                           fmt::format("count: {}, exits: [{}]", layout.draw_integer(90, 110), id));
+  }
+  return layout;
+}
+
 /// A platform with flights of stairs to bridges. Stairwells, doors and zones put mesh vertices near the
 /// corners of the flights.
 SeededLayout make_station(uint32_t seed) {
@@ -173,6 +195,8 @@ void expect_progress(const SeededLayout& layout) {
   constexpr Tick kSampleInterval = 8;
   constexpr double kRevisitMm = 1500;
   constexpr double kExcursionMm = 4000;
+  // The visitors form queues of their own, which move round an exit.
+  constexpr uint32_t kQueueRadiusMm = 10000;
   constexpr int kMaxUTurnCount = 2;
   CrowdSimulation simulation(layout.sketch.format_scenario(7200));
   simulation.advance_to_tick(kFreezeTick);
@@ -181,6 +205,8 @@ void expect_progress(const SeededLayout& layout) {
     return entity.is_agent() && entity.cohort >= kVisitorCohortCount;
   });
   std::map<EntityId, UTurnCounter> u_turns;
+  const Router& router = *simulation.get_previous_table().router;
+  RouteWorkspace route_workspace;
   StepWorkspace workspace;
   StepOutput output;
   for (Tick tick = kFreezeTick; tick < kProgressEndTick && std::ranges::any_of(entities, &Entity::is_agent);
@@ -191,7 +217,9 @@ void expect_progress(const SeededLayout& layout) {
     append_stepped_entities(output, entities);
     if (tick % kSampleInterval != 0) continue;
     for (const Entity& agent : entities) {
-      if (!agent.is_agent()) continue;
+      if (!agent.is_agent() ||
+          router.compute_remaining_distance(tick, agent, route_workspace) < kQueueRadiusMm)
+        continue;
       u_turns.try_emplace(agent.id, kRevisitMm, kExcursionMm)
           .first->second.add_position({agent.position.x, agent.position.y});
     }
@@ -228,12 +256,36 @@ TEST(ProgressTest, NobodyCirclesInStreets) {
                              {163, 247});
 }
 
+TEST(ProgressTest, NobodyCirclesInAPark) {
+  expect_progress_in_layouts(make_park, 4, {3, 70});
+}
+
 TEST(ProgressTest, NobodyCirclesAtFences) {
   expect_progress_in_layouts(make_fenced_hall, 10, {151, 173, 304});
 }
 
 TEST(ProgressTest, NobodyCirclesAtStairs) {
   expect_progress_in_layouts(make_station, 20, {754});
+}
+
+/// A toll is the wait at the end of a queue, so it would drive out those who are already ahead of it.
+TEST(ProgressTest, AWalkerBesideTheFrontOfAQueueInTheNextRoomDoesNotLeaveIt) {
+  constexpr uint32_t kGateExit = 0;
+  constexpr uint32_t kFarExit = 1;
+  SeededLayout layout(1);
+  layout.add_union_level({make_box(-100, -10, -0.3, 10), make_box(-1, -1, 1, 1), make_box(0, -10, 20, 2)});
+  layout.sketch.add_area("exits", "gate", "ground", make_box(2, 1.4, 3.5, 2), "flow_limit: 0.1");
+  layout.sketch.add_area("exits", "far", "ground", make_box(-100, -1, -99, 1));
+  layout.sketch.add_individuals("walkers", "ground", {{5, -5}, {-1, 0}, {-40, 0}});
+  PointWalker walker(layout.sketch.format_scenario(300));
+  const std::vector<Entity> agents = walker.create_agents();
+  KeyedSums sums;
+  add_queue_sample(get_route_state(walker.steer_agent(0, agents[0])).get_option(), 12000, 0, 200, sums);
+  ThreadPool pool(1);
+  const Router& router = walker.get_router();
+  walker.table = router.load_table(0, router.encode_table(0, sums.combine_terms(), {}), pool);
+  EXPECT_EQ(walker.walk_agent(agents[1]).exit, kGateExit);
+  EXPECT_EQ(walker.walk_agent(agents[2]).exit, kFarExit);
 }
 
 /// The way to the top of the flight leads round the end of the door, and turns by more than half a turn.
