@@ -2,6 +2,7 @@
 
 #include "protocol/common/inventory_codec.h"
 #include "protocol/common/messenger.h"
+#include "protocol/coordinator/archive/load_budget.h"
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -157,6 +158,48 @@ SIMULATION_TEST(LongRunTest, ASlowAuditDelaysNoOtherRun) {
   cluster.submit_run(cluster.reference, cluster.reference.make_request(kFork, cluster.options));
   cluster.run_until_committed(kFork, 30);
   EXPECT_TRUE(leader.get_compute_task(Executor::kLargeRead).has_value());
+}
+
+SIMULATION_TEST(LongRunTest, ANewLeaderFetchesABoundedNumberOfHistoriesAtOnce) {
+  constexpr size_t kRunCount = LoadBudget::kMaxLoadCount + 4;
+  TestCluster cluster({.node_count = 2, .host_count = 2, .coordinator_count = 1});
+  const auto reference = make_square_run(2, 2);
+  for (size_t index = 1; index <= kRunCount; ++index) {
+    cluster.submit_run(*reference, reference->make_request(RunId(index), cluster.options));
+    cluster.run_until_finished(RunId(index));
+  }
+  Server& coordinator = cluster.get_coordinators()[0];
+  cluster.stop_server(coordinator);
+  std::set<uint64_t> fetched_runs;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    const auto request = parse_message<wire::Envelope>(message.envelope).inventory_request();
+    if (!request.has_history_keys()) return;
+    fetched_runs.insert(request.history_run());
+    // The executor that assembles the histories.
+    coordinator.process->blocked_executors = {Executor::kRead};
+  };
+  cluster.start_server(coordinator);
+  cluster.run_for(10s);
+  cluster.get_system().send_listener = nullptr;
+  EXPECT_EQ(fetched_runs.size(), LoadBudget::kMaxLoadCount);
+  coordinator.process->blocked_executors.clear();
+  for (size_t index = 1; index <= kRunCount; ++index) cluster.run_until_finished(RunId(index));
+  cluster.run_until_replicated();
+}
+
+SIMULATION_TEST(LongRunTest, LongHistoriesLoadOneAtATimeBesideShortOnes) {
+  TestCluster cluster;
+  LoadBudget budget(*cluster.get_coordinators()[0].process);
+  std::vector<Tick> started_loads;
+  std::vector<LoadBudget::Reservation> reservations;
+  for (const Tick count : {864'000, 90'000, 4'000'000, 600})
+    reservations.push_back(budget.reserve_ticks(count, [&, count] { started_loads.push_back(count); }));
+  cluster.run_for(1s);
+  EXPECT_THAT(started_loads, testing::ElementsAre(864'000, 600));
+  reservations[0].reset();
+  reservations[1].reset();
+  cluster.run_for(1s);
+  EXPECT_THAT(started_loads, testing::ElementsAre(864'000, 600, 4'000'000));
 }
 
 SIMULATION_TEST(LongRunTest, ConsecutiveLostRetainedTicksTakeOneGeneration) {

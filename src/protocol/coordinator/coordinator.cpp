@@ -261,8 +261,8 @@ class CoordinatorMachine final : public Coordinator {
   };
 
   std::unique_ptr<RunArchive> make_archive(RunId run) {
-    return std::make_unique<RunArchive>(environment_, node_client_, run_table_, files_, config_, run,
-                                        follower_.take_history(run));
+    return std::make_unique<RunArchive>(environment_, node_client_, run_table_, files_, load_budget_, config_,
+                                        run, follower_.take_history(run));
   }
 
   /// Reads the records once the runs of `query` have record catalogs.
@@ -531,6 +531,7 @@ class CoordinatorMachine final : public Coordinator {
   RunTable run_table_;
   ClusterFence fence_;
   HistoryFollower follower_;
+  LoadBudget load_budget_{environment_};
   std::unique_ptr<TermState> term_;
   /// Each applies the timeout of a client's call, and returns whether the call has ended. A timer would hold
   /// its memory until the timeout.

@@ -20,6 +20,8 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
   /// Names only the history.
   wire::InventoryRequest history_request;
   std::function<void(TaskResult<InventoryScan>&)> callback;
+  /// Null once it was called.
+  FetchAdmission admit_fetch;
   InventoryScan scan;
   std::map<NodeId, wire::Inventory> inventories;
   std::map<BatchKey, Bytes> payloads;
@@ -75,6 +77,8 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
           Executor::kRead, [self = shared_from_this()] { return self->assemble_scan(); },
           std::move(callback));
     }
+    if (admit_fetch)
+      return std::exchange(admit_fetch, nullptr)([self = shared_from_this()] { self->fetch_batches(); });
     auto& [holder, keys] = *std::ranges::max_element(
         offered_keys, {}, [](const auto& entry) { return boost::icl::length(entry.second); });
     const BatchSet requested_keys = select_last_batches(keys, kMaxRequestedBatchCount);
@@ -145,13 +149,14 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
 
 void scan_nodes(const NodeClient& node_client, const Scheduler& scheduler,
                 const wire::InventoryRequest& request, std::shared_ptr<AssembledHistory> known_history,
-                std::function<void(TaskResult<InventoryScan>&)> callback) {
+                std::function<void(TaskResult<InventoryScan>&)> callback, FetchAdmission admit_fetch) {
   const auto call = std::make_shared<InventoryScanCall>(node_client, scheduler);
   call->history_request = request;
   call->history_request.clear_lineage();
   call->scan.assembled = known_history ? std::move(known_history) : std::make_shared<AssembledHistory>();
   call->obtained_keys = call->scan.assembled->batches.get_keys();
   call->callback = std::move(callback);
+  call->admit_fetch = std::move(admit_fetch);
   call->list_inventories(request);
 }
 

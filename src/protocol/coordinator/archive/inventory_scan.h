@@ -33,11 +33,15 @@ struct InventoryScan {
   bool is_complete = true;
 };
 
+/// Calls its argument when a scan may fetch its history batches.
+using FetchAdmission = std::function<void(std::function<void()>)>;
+
 /// Asks every node that can serve reads for its inventory. The scan's history is that of
 /// `request.history_run`; it includes `known_history`, which may be null and is modified. `scheduler` must
-/// outlive `callback`, which it guards.
+/// outlive `callback`, which it guards. A null `admit_fetch` delays nothing.
 void scan_nodes(const NodeClient& node_client, const Scheduler& scheduler,
                 const wire::InventoryRequest& request, std::shared_ptr<AssembledHistory> known_history,
-                std::function<void(TaskResult<InventoryScan>&)> callback);
+                std::function<void(TaskResult<InventoryScan>&)> callback,
+                FetchAdmission admit_fetch = nullptr);
 
 }  // namespace throng

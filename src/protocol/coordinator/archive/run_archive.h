@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/archive/load_budget.h"
 #include "protocol/coordinator/archive/repairer.h"
 #include "protocol/coordinator/archive/run_source.h"
 #include "protocol/coordinator/archive/scrub_schedule.h"
@@ -11,9 +12,11 @@ namespace throng {
 /// and the nodes' disks alone, and needs neither the run's world file nor its model for that.
 class RunArchive {
  public:
-  /// Starts loading, from `known_history` unless that is null. `config` must outlive the archive.
+  /// Starts loading, from `known_history` unless that is null. `load_budget` and `config` must outlive the
+  /// archive.
   RunArchive(Environment& environment, NodeClient& node_client, RunTable& run_table, FileCache& files,
-             const CoordinatorConfig& config, RunId run, std::shared_ptr<AssembledHistory> known_history);
+             LoadBudget& load_budget, const CoordinatorConfig& config, RunId run,
+             std::shared_ptr<AssembledHistory> known_history);
 
   RunId get_run() const { return get_lineage()[0]; }
   const google::protobuf::RepeatedField<uint64_t>& get_lineage() const { return source_.get_lineage(); }
@@ -133,6 +136,9 @@ class RunArchive {
   NodeClient& node_client_;
   RunTable& run_table_;
   const std::filesystem::path cache_directory_;
+  LoadBudget& load_budget_;
+  /// While a scan fetches a history, or waits to.
+  LoadBudget::Reservation load_reservation_;
   const CoordinatorConfig& config_;
   RunSource source_;
   std::function<RunArchive*(RunId)> find_archive_;
