@@ -21,4 +21,4 @@ def test_closing_a_road_does_not_shorten_an_evacuation(tmp_path: Path) -> None:
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no toll foresees a queue")
 def test_closing_a_door_does_not_shorten_an_evacuation(tmp_path: Path) -> None:
-    assert max(compare_closures(write_layout(1077, tmp_path), 3)["ratios"]) <= MAX_RATIO
+    assert max(compare_closures(write_layout(1052, tmp_path), 3)["ratios"]) <= MAX_RATIO
