@@ -24,3 +24,4 @@
   - Admitting whoever heads across: 60%. One who walks round the corner heads across at first. So nobody enters within 0.6 m of a corner, and crossers move to the middle.
 - **Tests.** `Crossings.ANarrowSectionEmptiesForPedestriansInTheirPhase` and `Crossings.PedestriansCrossANarrowSectionBetweenVehiclesInTheVehiclesPhase` fail without the fixes.
   `VehicleProperties.NarrowStreetsWithCrossingsEmpty` passed 400 seeds without the last resort, and `TrafficReach` covers the same scenarios.
+  Of 3,600 further seeds of `NarrowStripsAlongLanesEmpty`, six need the last resort, for five before; seed 1026 is the new one.
