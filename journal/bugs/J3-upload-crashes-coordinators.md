@@ -10,6 +10,7 @@
 - **Rejected.** Validating the entities' indices: each class packs other state into the same fields, and the congestion tables and the world's geometry (H3) are forgeable too, so a missed case would still
   end the leader. Replaying uploaded runs from tick 0: it would refuse ticks that were readable.
 - **Wrong guess.** The cache was first keyed by reader. `throng view` opens a live directory anew twice a second, and would have rebuilt the model each time.
+- **Failed attempt.** The cache asked the socket whether an idle child still ran. A killed process keeps it open until its last thread has ended, so a read could get status 500. A failed request to a cached child is now repeated once.
 - **Remainder.** A fork of such a run still steps its records on nodes, and can end their processes until the run fails (docs/known-issues.md, H3).
 - **Tests.** `test_the_leader_recomputes_each_runs_thinned_ticks_in_a_process_of_its_own`, `TickReplayer.RunsWithDifferentCacheKeysShareNoSimulation`,
   `UploadTest.RefusesCountersThatAStatusCannotHold` and `History.StoredCpuSecondsThatAreNotANumberReadAsZero`.

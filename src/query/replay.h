@@ -25,8 +25,6 @@ class Replay {
  public:
   virtual ~Replay() = default;
   virtual ReplayResult compute_tick(ReplayRequest request) = 0;
-  /// False once its process has ended.
-  virtual bool is_alive() const { return true; }
 };
 
 /// A replay on all cores of this process. The model trusts the entities and tables of a request.

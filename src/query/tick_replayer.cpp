@@ -40,10 +40,22 @@ class ReplayCache {
     const std::lock_guard lock(mutex_);
     // After an exception, the replay is not put back.
     CachedReplay cached = take_replay(reader.get_definition(), source);
-    ReplayRequest request{.tick = tick, .box = box};
-    if (cached.tick < retained_tick || cached.tick > tick)
-      request.start = read_simulation_start(reader, retained_tick);
-    ReplayResult result = cached.replay->compute_tick(std::move(request));
+    const auto compute_tick = [&] {
+      ReplayRequest request{.tick = tick, .box = box};
+      if (cached.tick < retained_tick || cached.tick > tick)
+        request.start = read_simulation_start(reader, retained_tick);
+      return cached.replay->compute_tick(std::move(request));
+    };
+    ReplayResult result;
+    try {
+      result = compute_tick();
+    } catch (const CorruptDataError&) {
+      if (cached.tick == kNoTick) throw;
+      // The process of a cached replay may have ended while it was idle.
+      cached.replay.reset();
+      cached = take_replay(reader.get_definition(), source);
+      result = compute_tick();
+    }
     if (result.state != expected) {
       throw CorruptDataError("the thinned tick {} was recomputed with digest {}, but is committed with {}",
                              tick, format_hash(result.state.digest), format_hash(expected.digest));
@@ -57,7 +69,6 @@ class ReplayCache {
 
  private:
   CachedReplay take_replay(const RunDefinition& definition, const ReplaySource& source) {
-    std::erase_if(replays_, [](const CachedReplay& cached) { return !cached.replay->is_alive(); });
     const auto entry = std::ranges::find_if(replays_, [&](const CachedReplay& cached) {
       return cached.cache_key == source.cache_key && cached.definition == definition;
     });

@@ -49,10 +49,11 @@ class ReplayChannel {
     return values;
   }
 
-  /// Waits for the other end to be closed; a negative `timeout_ms` is none.
-  bool is_closed(int timeout_ms) const {
+  /// Waits until the other end is closed.
+  void await_closure() const {
     pollfd entry{socket_, POLLRDHUP, 0};
-    return ::poll(&entry, 1, timeout_ms) == 1;
+    while (::poll(&entry, 1, -1) != 1) {
+    }
   }
 
  private:
@@ -150,8 +151,6 @@ class ReplayProcess final : public Replay {
     return result;
   }
 
-  bool is_alive() const override { return !ReplayChannel(socket_.get()).is_closed(0); }
-
  private:
   void call_process(const std::function<void(const ReplayChannel&)>& call) const {
     try {
@@ -188,14 +187,13 @@ std::unique_ptr<Replay> start_replay_process(const World& world, const RunDefini
   return process;
 }
 
-void serve_replay() {
+void serve_replay() try {
   ::prctl(PR_SET_NAME, "throng-replay");
   std::ofstream("/proc/self/oom_score_adj") << kMaxOutOfMemoryScore;
   const ReplayChannel channel(STDIN_FILENO);
   // PR_SET_PDEATHSIG would follow the thread that has started this process.
   std::thread([channel] {
-    while (!channel.is_closed(-1)) {
-    }
+    channel.await_closure();
     ::kill(::getpid(), SIGKILL);
   }).detach();
   std::shared_ptr<const World> world = make_world(channel.receive_array());
@@ -210,6 +208,9 @@ void serve_replay() {
       channel.send_array(fmt::format("cannot recompute the thinned tick: {}", error.what()));
     }
   }
+} catch (const std::system_error&) {
+  // The coordinator has ended. An ordinary exit would race with the other thread's signal.
+  ::kill(::getpid(), SIGKILL);
 }
 
 }  // namespace throng
