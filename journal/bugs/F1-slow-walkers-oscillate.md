@@ -26,3 +26,8 @@ The last fix changes little in this metro, but ends a cycle in a random park. A 
   and a greatest ratio of 1.133 instead of 1.151.
 - **Tests.** `ProgressTest.AWalkerBesideTheFrontOfAQueueInTheNextRoomDoesNotLeaveIt` and `NobodyCirclesInAPark`.
 - **Remainder.** In three seeds of that metro, 6 or 7 pedestrians move about the edge of a queue for 3 to 9 minutes. Their choices were not traced.
+  While four long queues form in a park, 139 pedestrians of three layouts make over two U-turns in 10 minutes, against 112 before all fixes:
+  `RouteKnownIssueTest.NobodyShuttlesBetweenTheLongQueuesOfNeighbouringGates`. Preferring the free passage by 10% of the delay beyond it gave 25, and requiring a review
+  to gain 10% of that delay gave 56. Neither is kept: the first discounts the onward delay as the first cause did, and neither has been through `ProgressTest` or the sweep.
+- **A possible cost.** A pedestrian who has pushed to the front of a queue stays there, and such a queue is not first in, first out. In the tester's six fields with four seeds,
+  the last visitor left after 750 s in 6 of 24 runs, against 4 without the fixes of this section.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -266,6 +267,29 @@ TEST(ProgressTest, NobodyCirclesAtFences) {
 
 TEST(ProgressTest, NobodyCirclesAtStairs) {
   expect_progress_in_layouts(make_station, 20, {754});
+}
+
+/// Here the table changes, and the waits at the gates take turns at being the shortest.
+TEST(RouteKnownIssueTest, NobodyShuttlesBetweenTheLongQueuesOfNeighbouringGates) {
+  constexpr Tick kSampleInterval = 20;
+  constexpr Tick kEndTick = 6000;
+  int shuttling_count = 0;
+  for (const uint32_t seed : {1, 2, 3}) {
+    SeededLayout layout = make_park(seed);
+    layout.sketch.add_area("groups", "crowd", "ground", make_box(40, 40, 160, 160), "count: 300");
+    CrowdSimulation simulation(layout.sketch.format_scenario(7200));
+    std::map<EntityId, UTurnCounter> u_turns;
+    while (simulation.get_tick() < kEndTick) {
+      simulation.advance_to_tick(simulation.get_tick() + kSampleInterval);
+      for (const Entity& agent : simulation.get_entities()) {
+        if (agent.is_agent())
+          u_turns.try_emplace(agent.id, 4000, 15000)
+              .first->second.add_position({agent.position.x, agent.position.y});
+      }
+    }
+    for (const auto& [id, counter] : u_turns) shuttling_count += counter.get_count() > 2 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shuttling_count, 0), "shuttling_count");
 }
 
 /// A toll is the wait at the end of a queue, so it would drive out those who are already ahead of it.
