@@ -9,4 +9,6 @@
 - **Cost.** A drain or a restart of a holder repeats one window, of at most 2,000 ticks. An upload uses no leaving node, so it waits if fewer than two other hosts remain.
 - **Rejected.** Replacing a holder within an attempt: the frames of the current window are already on the old one, and only the client can send them again.
 - **Wrong guess.** The first test of a notice during a commit passed without the fix, because the upload's later windows gave repair the time to copy. It now uses the last window.
+- **Remainder.** If both copies of committed ticks are destroyed during an upload, the client does not send them again, and the run is `finished`. Only a build of its model version can
+  recompute them. `UploadKnownIssueTest` shows it.
 - **Tests.** `UploadTest.LeavingNodesTakeNoCopyWithThem`, `DrainedNodesReceiveNoCommittedTick` and `ANodeDoesNotExitWhileTicksOnItAreBeingCommitted`.

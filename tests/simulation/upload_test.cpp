@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "query/run_transfer.h"
 #include "simulation/cluster_fixture.h"
 
@@ -247,6 +249,33 @@ SIMULATION_TEST(UploadTest, ANodeDoesNotExitWhileTicksOnItAreBeingCommitted) {
       },
       60s);
   check_upload_is_stored(cluster);
+}
+
+TEST(UploadKnownIssueTest, TicksThatLoseBothHoldersDuringTheUploadAreSentAgain) {
+  TestCluster cluster({6, 6, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  UploadClient client(cluster);
+  client.filter_part = [&, is_destroyed = false](UploadPart& part) mutable {
+    const auto* const batch = std::get_if<HistoryBatch>(&part);
+    if (batch == nullptr || !batch->final_tick || std::exchange(is_destroyed, true)) return true;
+    for (const NodeId node : cluster.list_holders(kUploadedRun)) {
+      // The client reads its source from the same disks.
+      cluster.get_nodes()[node].disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node, kUploadedRun));
+    }
+    cluster.disable_checks();
+    return true;
+  };
+  client.upload_run();
+  EXPECT_NONFATAL_FAILURE(
+      {
+        try {
+          cluster.check_disks(kUploadedRun, 1);
+        } catch (const Violation& violation) {
+          ADD_FAILURE() << violation.message;
+        }
+      },
+      "is on 0 hosts");
 }
 
 SIMULATION_TEST(UploadTest, CopiesAreInTwoZonesWhenTheUploadEnds) {
