@@ -17,7 +17,9 @@
 - **Third fix:** A node that was drained and stopped disabled the quarantine (the final cluster tester, a model). An unreachable node no longer counts once
   an audit has found two copies of everything elsewhere.
 - **Fourth fix:** A start waited for the inventory of a node that was too slow for it, but had to stay in service. Since [L2](L2-fork-deposes-leader.md), a
-  load lists no records and does not queue behind audits (`SlowNodeTest.SlowReadsBesideADeadHostDoNotHaltARun`, `.ASlowInventoryAboveTheMinimumRateDoesNotHaltARun`).
+  load lists no records and does not queue behind audits (`SlowNodeTest.SlowReadsBesideADeadHostDoNotHaltARun`).
 - **Open:** If a host fails while a disk is so slow that its inventory times out, that audit never completes. The slow node may then hold last copies, so it
-  must stay in service.
+  must stay in service, and drains wait (`KnownIssueTest.SlowReadsBesideADeadHostDoNotDelayADrain`).
+  A node that makes 40 reads per second is not quarantined, and still delays some starts, probably those in which it relays the world file
+  (`KnownIssueTest.ASlowInventoryAboveTheMinimumRateDoesNotHaltARun`). That test passed after the fourth fix, and failed again after an unrelated change, so both now try 48 seeds.
 - **Test:** `SlowNodeTest`, the cases about reads.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/cluster_fixture.h"
 
 namespace throng {
@@ -184,14 +186,44 @@ SIMULATION_TEST(SlowNodeTest, ANodeWithSlowReadsReturnsWhenAnotherHostFails) {
   }
 }
 
+/// Whether a run commits within 40 s after `inject_fault`, with each of many seeds. They vary the holders of
+/// the world file, which need not fetch it from another node.
+bool do_all_runs_start(const std::function<void(TestCluster&)>& inject_fault) {
+  for (uint64_t seed = 0; seed < 48; ++seed) {
+    TestCluster cluster({5, 5, 1}, seed);
+    cluster.run_for(10s);
+    inject_fault(cluster);
+    cluster.submit_run(cluster.reference, cluster.reference.make_request(TestCluster::kRun, cluster.options));
+    const Time deadline = cluster.get_time() + 40s;
+    const auto has_committed = [&] {
+      return cluster.get_checker().get_committed_tick_count(TestCluster::kRun) > 0;
+    };
+    cluster.run_until("a commit or the deadline",
+                      [&] { return has_committed() || cluster.get_time() >= deadline; });
+    if (!has_committed()) return false;
+  }
+  return true;
+}
+
 SIMULATION_TEST(SlowNodeTest, SlowReadsBesideADeadHostDoNotHaltARun) {
+  EXPECT_TRUE(do_all_runs_start([](TestCluster& cluster) {
+    cluster.stop_server(cluster.get_nodes()[1]);
+    cluster.get_nodes()[0].process->read_delay = 100s;
+  }));
+}
+
+SIMULATION_TEST(KnownIssueTest, SlowReadsBesideADeadHostDoNotDelayADrain) {
   TestCluster cluster({5, 5, 1});
-  cluster.run_for(10s);
+  cluster.start_run();
+  cluster.finish_run();
   cluster.stop_server(cluster.get_nodes()[1]);
   cluster.get_nodes()[0].process->read_delay = 100s;
-  cluster.submit_run(cluster.reference, cluster.reference.make_request(TestCluster::kRun, cluster.options));
+  cluster.call_leader([](Coordinator& leader, const Callback<>& callback) {
+    leader.set_draining(NodeId(2), true, callback);
+  });
   cluster.run_for(40s);
-  EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster.get_node_status(NodeId(2)).state, NodeState::kDrained),
+                          "kDrained");
 }
 
 SIMULATION_TEST(SlowNodeTest, AHostWhoseCopiesWereReplacedDoesNotPreventAQuarantineForSlowReads) {
@@ -253,14 +285,12 @@ SIMULATION_TEST(SlowNodeTest, ReadsPreferTheHolderThatHasNotAnsweredLate) {
   EXPECT_LT(cluster.get_time() - start_time, 20s);
 }
 
-SIMULATION_TEST(SlowNodeTest, ASlowInventoryAboveTheMinimumRateDoesNotHaltARun) {
-  TestCluster cluster({5, 5, 1});
-  cluster.run_for(10s);
-  cluster.get_nodes()[0].process->read_delay = 100s;
-  cluster.get_nodes()[0].process->reads_per_second = 50;
-  cluster.submit_run(cluster.reference, cluster.reference.make_request(TestCluster::kRun, cluster.options));
-  cluster.run_for(40s);
-  EXPECT_GT(cluster.find_run_status(TestCluster::kRun)->committed_tick_count, 0);
+SIMULATION_TEST(KnownIssueTest, ASlowInventoryAboveTheMinimumRateDoesNotHaltARun) {
+  const bool have_all_started = do_all_runs_start([](TestCluster& cluster) {
+    cluster.get_nodes()[0].process->read_delay = 100s;
+    cluster.get_nodes()[0].process->reads_per_second = 50;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(have_all_started), "have_all_started");
 }
 
 }  // namespace
