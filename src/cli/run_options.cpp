@@ -110,10 +110,9 @@ void warn_of_late_events(const RunDefinition& definition, Tick end_tick) {
   for (const auto& [option, events] :
        {std::pair("--close", &definition.added_closures), {"--open", &definition.added_openings}}) {
     for (const std::string& text : *events) {
-      const auto [id, tick] = parse_event(option, text, 0);
-      if (tick < end_tick) continue;
-      spdlog::warn("{} {} has no effect on '{}': the run ends at {} s", option, text, id,
-                   convert_ticks_to_seconds(end_tick));
+      if (!is_event_late(text, end_tick)) continue;
+      spdlog::warn("{} {} has no effect on '{}': the run ends at {} s", option, text,
+                   parse_event(option, text, 0).first, convert_ticks_to_seconds(end_tick));
     }
   }
 }

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <map>
+
+#include "base/number_text.h"
 
 namespace throng {
 
@@ -39,12 +42,21 @@ std::vector<ClosureInterval> list_closure_intervals(const Catalog& catalog, cons
   return intervals;
 }
 
-std::string describe_added_events(const RunDefinition& definition) {
+bool is_event_late(std::string_view text, Tick end_tick) {
+  const std::optional<double> seconds = convert_to_number<double>(text.substr(text.rfind('@') + 1));
+  return seconds && std::round(*seconds * kTicksPerSecond) >= end_tick;
+}
+
+std::string describe_added_events(const RunDefinition& definition, Tick end_tick) {
   if (definition.is_inferred()) return "closures unknown";
   std::vector<std::string> parts;
   for (const auto& [label, events] :
        {std::pair("closed", &definition.added_closures), {"opened", &definition.added_openings}}) {
-    if (!events->empty()) parts.push_back(fmt::format("{}: {}", label, fmt::join(*events, ", ")));
+    std::vector<std::string> texts;
+    for (const std::string& text : *events)
+      texts.push_back(is_event_late(text, end_tick) ? text + " (never happened: the run ends before it)"
+                                                    : text);
+    if (!texts.empty()) parts.push_back(fmt::format("{}: {}", label, fmt::join(texts, ", ")));
   }
   return fmt::to_string(fmt::join(parts, "; "));
 }

@@ -25,7 +25,12 @@ struct ClosureInterval {
 std::vector<ClosureInterval> list_closure_intervals(const Catalog& catalog, const RunDefinition& definition,
                                                     const EvacuationReport& report);
 
-/// The added closures and openings, such as "closed: a@0, b@5; opened: a@60"; empty without any.
-std::string describe_added_events(const RunDefinition& definition);
+/// Whether a run that ends at `end_tick` ends before the added closure or opening `text`, "ID@SECONDS",
+/// affects a step.
+bool is_event_late(std::string_view text, Tick end_tick);
+
+/// The added closures and openings, such as "closed: a@0, b@5; opened: a@60"; empty without any. It marks
+/// those that are late for `end_tick`.
+std::string describe_added_events(const RunDefinition& definition, Tick end_tick = kNoTick);
 
 }  // namespace throng

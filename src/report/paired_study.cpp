@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/units.h"
+#include "query/closure_intervals.h"
 #include "query/run_outcome.h"
 #include "report/hot_spots.h"
 #include "report/statistics.h"
@@ -62,6 +63,20 @@ void judge_variants(Json& variants) {
   }
   judge_family(whole_differences);
   judge_family(group_differences);
+}
+
+/// The added events of `definition` that some of the runs in `rows` end before.
+Json list_late_events(const RunDefinition& definition, const Json& rows) {
+  Json late_events = Json::array();
+  for (const auto& [kind, events] :
+       {std::pair("closure", &definition.added_closures), {"opening", &definition.added_openings}}) {
+    for (const std::string& text : *events) {
+      const auto run_count =
+          std::ranges::count_if(rows, [&](const Json& row) { return is_event_late(text, row["ticks"]); });
+      if (run_count > 0) late_events.push_back({{"kind", kind}, {"event", text}, {"run_count", run_count}});
+    }
+  }
+  return late_events;
 }
 
 /// The agents whom `variant` adds to those not evacuated, summed over the seeds. If a run is cut off, they
@@ -256,6 +271,7 @@ Json PairedStudy::convert_to_json() const {
     }
     Json result = {{"closures", plan_.cases[index].added_closures},
                    {"openings", plan_.cases[index].added_openings},
+                   {"late_events", list_late_events(plan_.cases[index], rows)},
                    {"incomplete_count", plan_.seed_count - end_reasons.value("evacuated", 0U)},
                    {"end_reasons", end_reasons},
                    {"statistics", summarize_case(index, catalog_.cohorts.size(), false)}};

@@ -177,7 +177,8 @@ bool have_comparable_densities(const RunAnalysis& a, const RunAnalysis& b) {
 
 std::string describe_run(const Catalog& catalog, const RunDefinition& definition,
                          const EvacuationReport& report) {
-  const std::string events = describe_added_events(definition);
+  const std::string events =
+      describe_added_events(definition, report.is_finished ? report.last_tick : kNoTick);
   return fmt::format("{}, seed {}{}{}; {}", catalog.name,
                      definition.is_inferred() ? "unknown" : std::to_string(definition.seed),
                      events.empty() ? "" : ", ", events, describe_outcome(report, definition));

@@ -86,7 +86,8 @@ Table tabulate_ranking(std::span<const Json* const> variants, bool has_causes) {
     const Json& variant = *entry;
     std::vector<std::string>& row = add_change_row(
         table, fmt::format("{}. {}", variant["rank"].dump(), describe_case(variant)), variant["difference"]);
-    row.push_back(describe_end_reasons(variant));
+    const std::string late_events = describe_late_events(variant);
+    row.push_back(describe_end_reasons(variant) + (late_events.empty() ? "" : "; " + late_events));
     const Json& locations = variant["worsened_locations"];
     if (has_causes)
       row.insert(row.end(),
@@ -115,7 +116,8 @@ std::string render_variant(const Json& study, const Json& variant) {
   for (const Json& passage : variant["busier_passages"])
     passages.rows.push_back({passage["id"], format_value(passage["added_count"], true)});
   return fmt::format("<h3>{}. {}</h3>", variant["rank"].dump(), escape_html(describe_case(variant))) +
-         render_paragraph(describe_verdict(study, variant), variant["incomplete_count"] > 0) +
+         render_paragraph(describe_verdict(study, variant),
+                          variant["incomplete_count"] > 0 || !variant["late_events"].empty()) +
          render_table(groups) + render_table(locations) + render_table(passages);
 }
 

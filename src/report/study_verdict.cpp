@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "report/paired_study.h"
 #include "report/table.h"
@@ -104,7 +105,28 @@ std::string describe_effects(const Json& variant, const std::string& unclear, bo
   return fmt::to_string(fmt::join(sentences, " "));
 }
 
+/// Whether every run of `variant` ends before all of its events, and so equals the baseline's.
+bool is_untested(const Json& variant) {
+  const auto count = std::ranges::count_if(variant["late_events"], [&](const Json& event) {
+    return event["run_count"] == variant["runs"].size();
+  });
+  return std::cmp_equal(count, variant["closures"].size() + variant["openings"].size());
+}
+
 }  // namespace
+
+std::string describe_late_events(const Json& variant) {
+  std::vector<std::string> parts;
+  for (const Json& event : variant["late_events"]) {
+    const size_t run_count = event["run_count"];
+    parts.push_back(
+        fmt::format("the {} {} {}", event["kind"].get<std::string>(), event["event"].get<std::string>(),
+                    run_count == variant["runs"].size()
+                        ? "never happened"
+                        : fmt::format("did not happen in {} of {} runs", run_count, variant["runs"].size())));
+  }
+  return fmt::to_string(fmt::join(parts, ", "));
+}
 
 std::string describe_case(const Json& study_case) {
   std::vector<std::string> parts;
@@ -126,6 +148,10 @@ std::string describe_end_reasons(const Json& study_case) {
 std::string describe_verdict(const Json& study, const Json& study_case) {
   std::string text = describe_case(study_case) + ": " + describe_outcomes(study, study_case);
   if (!study_case.contains("difference")) return text;
+  if (const std::string late_events = describe_late_events(study_case); !late_events.empty()) {
+    text += fmt::format(" Because runs end earlier, {}.", late_events);
+    if (is_untested(study_case)) return text + " The study does not test this variant.";
+  }
   const bool has_several_seeds = study["seed_count"] > 1;
   Json difference = study_case["difference"];
   bool has_same_trapped_count =

@@ -23,4 +23,8 @@ std::vector<std::string> rank_groups(const nlohmann::ordered_json& variant);
 /// The few groups that the variant harms most, and by how much.
 std::string describe_harmed_groups(const nlohmann::ordered_json& variant);
 
+/// The events of `variant` that runs end before, such as "the closure a@200 never happened"; empty without
+/// any.
+std::string describe_late_events(const nlohmann::ordered_json& variant);
+
 }  // namespace throng

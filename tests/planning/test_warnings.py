@@ -43,3 +43,39 @@ def test_only_late_closures_of_a_fork_are_reported(tmp_path):
         )
         assert result.returncode == 0
         assert ("has no effect" in result.stderr) == is_late
+
+
+def test_a_study_says_which_events_never_happened(tmp_path):
+    variants = ["--variant", "east@1000", "--variant", "east@1,open:east@2,east@900", "--variant", "east@1"]
+    text = run_throng(
+        "study", write_scenario(tmp_path), *variants, "--seeds", 2, "--output", tmp_path / "study"
+    )
+    study = json.loads((tmp_path / "study/study.json").read_text())
+    assert [variant["late_events"] for variant in study["variants"]] == [
+        [{"kind": "closure", "event": "east@1000", "run_count": 2}],
+        [{"kind": "closure", "event": "east@900", "run_count": 2}],
+        [],
+    ]
+    for output in (text, (tmp_path / "study/study.html").read_text()):
+        assert "the closure east@1000 never happened. The study does not test this variant." in output
+        assert "2 evacuated; the closure east@900 never happened" in output
+        assert output.count("does not test") == 1
+
+
+def test_a_study_counts_the_runs_that_end_before_an_event(tmp_path):
+    groups = [{"id": "visitors", "positions": [[1, 5]], "start_delay": {"uniform": [0, 100]}}]
+    options = ["--close", "east@50", "--seeds", 10, "--output", tmp_path / "study"]
+    text = run_throng("study", write_scenario(tmp_path, groups=groups), *options)
+    (variant,) = json.loads((tmp_path / "study/study.json").read_text())["variants"]
+    run_count = variant["end_reasons"]["evacuated"]
+    assert 0 < run_count < 10
+    assert f"the closure east@50 did not happen in {run_count} of 10 runs." in text
+    assert "does not test" not in text
+
+
+def test_a_report_and_a_comparison_mark_a_closure_that_never_happened(tmp_path):
+    run = tmp_path / "run"
+    events = ["--close", "east@1", "--open", "east@2", "--close", "east@1000"]
+    run_throng("reference", write_scenario(tmp_path), *events, "--output", run)
+    for command in (["report", run], ["compare", run, run]):
+        assert "closed: east@1, east@1000 (never happened" in run_throng(*command, "--html")
