@@ -5,9 +5,10 @@ import json
 import os
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 import numpy as np
 import numpy.typing as npt
@@ -18,6 +19,7 @@ from throng._server import RunServer
 
 Location = str | os.PathLike[str]
 Closures = str | list[str] | None
+Result = TypeVar("Result")
 
 # `kind` indexes KIND_NAMES, and `group` indexes Run.group_ids.
 AGENT_DTYPE = np.dtype(
@@ -42,6 +44,29 @@ POLL_INTERVAL_SECONDS = 0.2
 START_TIMEOUT_SECONDS = 2
 # As for `throng submit --wait`.
 UNAVAILABLE_TIMEOUT_SECONDS = 120
+# So that wait(timeout=0) can return a run that is finished.
+MIN_RESPONSE_TIMEOUT_SECONDS = 1
+
+
+def call_with_deadline(function: Callable[[], Result], deadline: float | None, message: str) -> Result:
+    """Raises TimeoutError(message) at `deadline`, a time.monotonic(); the call continues in its thread."""
+    if deadline is None:
+        return function()
+    future: Future[Result] = Future()
+
+    def store_result() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    # The interpreter would wait for an executor's thread at its exit.
+    thread = threading.Thread(target=store_result, daemon=True)
+    thread.start()
+    thread.join(min(deadline - time.monotonic(), threading.TIMEOUT_MAX))
+    if not future.done():
+        raise TimeoutError(message)
+    return future.result()
 
 
 def format_box(box: Sequence[float] | None) -> str | None:
@@ -120,9 +145,13 @@ class Run:
         and UnavailableError after two minutes without an answer.
         """
         start_time = live_time = answer_time = time.monotonic()
+        deadline = None if timeout is None else start_time + max(timeout, MIN_RESPONSE_TIMEOUT_SECONDS)
+        message = f"{self.location} is not finished after {timeout} s"
         while True:
             try:
-                state = json.loads(self._server.fetch_route("/state"))
+                state = json.loads(
+                    call_with_deadline(lambda: self._server.fetch_route("/state"), deadline, message)
+                )
                 answer_time = time.monotonic()
                 if state["state"] == "finished" or (
                     tick is not None and tick < state["committed_tick_count"]
@@ -131,12 +160,12 @@ class Run:
                 if state["state"] == "live":
                     live_time = time.monotonic()
                 elif self._is_url() or time.monotonic() - live_time > START_TIMEOUT_SECONDS:
-                    raise ThrongError(self._describe_stop())
+                    raise ThrongError(call_with_deadline(self._describe_stop, deadline, message))
             except UnavailableError:
                 if time.monotonic() - answer_time > UNAVAILABLE_TIMEOUT_SECONDS:
                     raise
             if timeout is not None and time.monotonic() - start_time > timeout:
-                raise TimeoutError(f"{self.location} is not finished after {timeout} s")
+                raise TimeoutError(message)
             time.sleep(POLL_INTERVAL_SECONDS)
 
     def _is_url(self) -> bool:

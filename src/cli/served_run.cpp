@@ -36,8 +36,10 @@ void ServedRun::refresh_reader(bool is_forced) {
   const std::array file_key = is_directory ? read_file_key(get_catalog_path(location_)) : file_key_;
   const bool is_new_run = !reader_ || file_key != file_key_;
   const bool is_due = is_directory && (is_forced || std::chrono::steady_clock::now() > reopen_time_);
-  if (!is_new_run && (!is_due || reader_->get_progress().is_finished)) return;
+  if (!is_new_run && (!is_due || is_reader_final_)) return;
+  const bool may_be_final = is_directory && read_run_activity(location_).may_be_finished;
   reader_ = open_run(location_);
+  is_reader_final_ = may_be_final && reader_->get_progress().is_finished;
   reopen_time_ = std::chrono::steady_clock::now() + kReopenInterval;
   if (!is_new_run) return;
   file_key_ = file_key;
@@ -72,13 +74,13 @@ std::string ServedRun::get_identity() {
 }
 
 nlohmann::json ServedRun::read_state() {
-  const bool is_live = is_run_live(location_);
+  const auto [is_live, may_be_finished] = read_run_activity(location_);
   const std::lock_guard lock(mutex_);
-  // A reader from before the run ended would make it look stopped.
-  refresh_reader(!is_live);
+  // A reader from before the run ended would make it look stopped, or lack the refilled ticks.
+  refresh_reader(may_be_finished);
   const RunProgress progress = reader_->get_progress();
   extend_report(progress.committed_tick_count);
-  report_->is_finished = progress.is_finished;
+  report_->is_finished = progress.is_finished && may_be_finished;
   report_->is_live = is_live;
   nlohmann::json state = convert_outcome_to_json(*report_, reader_->get_definition());
   state["committed_tick_count"] = report_tick_count_;

@@ -38,6 +38,8 @@ class ServedRun {
   const std::string location_;
   std::mutex mutex_;
   std::shared_ptr<RunReader> reader_;
+  /// Whether `reader_` was opened after its directory got its last record.
+  bool is_reader_final_ = false;
   std::chrono::steady_clock::time_point reopen_time_;
   /// The inode and modification time of the directory's catalog, which is written once.
   std::array<int64_t, 3> file_key_{};

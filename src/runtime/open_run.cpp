@@ -153,17 +153,21 @@ std::shared_ptr<const World> open_run_world(const std::string& run, const RunDef
   return open_directory_world(run, definition);
 }
 
-bool is_run_live(const std::string& run) {
-  if (!is_run_url(run)) return is_file_locked(get_run_lock_path(run));
+RunActivity read_run_activity(const std::string& run) {
+  if (!is_run_url(run)) {
+    const bool is_live = is_file_locked(get_run_lock_path(run));
+    return {is_live, !is_live || get_system_file_system().has_path(get_finished_marker_path(run))};
+  }
   const RunUrl url = parse_run_url(run);
   ClusterClient client(url.cluster_url);
   try {
     const RunStatus status =
         nlohmann::json::parse(client.send_request("GET", fmt::format("/runs/{}/status", url.run_id)));
-    return status.state == RunState::kQueued || status.state == RunState::kRunning;
+    return {status.state == RunState::kQueued || status.state == RunState::kRunning,
+            status.state == RunState::kFinished};
   } catch (const InputError&) {
     // The server has only the read routes, or opening the run fails too.
-    return true;
+    return {true, true};
   }
 }
 

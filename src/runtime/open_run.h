@@ -15,9 +15,15 @@ bool is_run_url(const std::string& run);
 /// credentials directory that the environment variable THRONG_CREDENTIALS names.
 std::unique_ptr<RunReader> open_run(const std::string& run);
 
-/// Whether a process computes the run in a directory, or a cluster has it queued or running. Call it before
-/// reading the run's progress: a run that is neither live nor finished afterwards has stopped.
-bool is_run_live(const std::string& run);
+struct RunActivity {
+  /// Whether a process computes the run in a directory, or a cluster has it queued or running.
+  bool is_live = false;
+  /// False until the lost ticks are refilled, which follows the commit of the last tick.
+  bool may_be_finished = false;
+};
+
+/// Call it before reading the run's progress: a run that is neither live nor finished afterwards has stopped.
+RunActivity read_run_activity(const std::string& run);
 
 /// The world of `run`, whose `definition` has this program's model version.
 std::shared_ptr<const World> open_run_world(const std::string& run, const RunDefinition& definition);

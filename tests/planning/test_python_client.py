@@ -1,4 +1,5 @@
 import contextlib
+import fcntl
 import io
 import json
 import os
@@ -6,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pandas as pd
@@ -123,6 +125,42 @@ def test_a_killed_reader_is_restarted(baseline):
         os.kill(reader, signal.SIGKILL)
         os.waitid(os.P_PID, reader, os.WEXITED | os.WNOWAIT)
         assert run.get_tick_count() == tick_count
+
+
+def test_the_timeout_of_wait_covers_a_pending_request(baseline):
+    other_children = list_children(os.getpid())
+    with throng.Run(baseline) as run:
+        run.get_tick_count()
+        (reader,) = list_children(os.getpid()).keys() - other_children.keys()
+        os.kill(reader, signal.SIGSTOP)
+        os.waitid(os.P_PID, reader, os.WSTOPPED)
+        # Ends a wait that ignores its timeout.
+        timer = threading.Timer(60, os.kill, (reader, signal.SIGCONT))
+        timer.start()
+        try:
+            with pytest.raises(TimeoutError):
+                run.wait(timeout=0.1)
+        finally:
+            timer.cancel()
+            os.kill(reader, signal.SIGCONT)
+        assert run.wait(timeout=120) is run
+
+
+def test_wait_awaits_the_process_that_refills_a_directory(baseline, tmp_path):
+    directory = shutil.copytree(baseline, tmp_path / "run")
+    (directory / "finished").unlink()
+    segments = list(directory.rglob("state-*.segment"))
+    for path in segments:
+        path.rename(path.with_suffix(".hidden"))
+    with throng.Run(directory) as run, (directory / "run.lock").open("w") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+        run.get_tick_count()
+        with pytest.raises(TimeoutError):
+            run.wait(timeout=1)
+        for path in segments:
+            path.with_suffix(".hidden").rename(path)
+        (directory / "finished").touch()
+        assert len(run.wait(timeout=120).read_array(1)) > 0
 
 
 def test_wait_ends_when_the_cluster_is_gone(rooms, tmp_path, monkeypatch):
