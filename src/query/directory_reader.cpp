@@ -26,7 +26,7 @@ constexpr const char* kIndexName = "index.bin";
 class DirectoryRecordSource final : public RecordSource {
  public:
   DirectoryRecordSource(const std::filesystem::path& directory, const RunManifest& manifest)
-      : directory_(directory), definition_(manifest.definition), pool_(get_core_count()) {
+      : directory_(directory), manifest_(manifest), pool_(get_core_count()) {
     FileSystem& file_system = get_system_file_system();
     std::vector<Ancestor> runs = {{manifest.run, kNoTick}};
     runs.insert(runs.end(), manifest.ancestors.begin(), manifest.ancestors.end());
@@ -77,6 +77,16 @@ class DirectoryRecordSource final : public RecordSource {
     return payloads;
   }
 
+  /// A later history replaces it when the run has thinned a tick that is read.
+  std::shared_ptr<const History> get_history() const {
+    const std::lock_guard lock(history_mutex_);
+    return history_;
+  }
+  void set_history(std::shared_ptr<const History> history) {
+    const std::lock_guard lock(history_mutex_);
+    history_ = std::move(history);
+  }
+
   std::vector<std::vector<Entity>> read_regions(Generation generation, Tick tick,
                                                 std::span<const RegionPlacement> regions,
                                                 const Box3& box) override {
@@ -115,7 +125,9 @@ class DirectoryRecordSource final : public RecordSource {
     return results;
   }
 
-  std::shared_ptr<const World> load_world() override { return open_directory_world(directory_, definition_); }
+  std::shared_ptr<const World> load_world() override {
+    return open_directory_world(directory_, manifest_.definition);
+  }
 
   std::vector<Bytes> read_record_ranges(const RecordRangeQuery& query,
                                         std::span<const RegionPlacement> regions) override {
@@ -178,6 +190,22 @@ class DirectoryRecordSource final : public RecordSource {
     return ranked;
   }
 
+  /// Loads the current history if that has thinned `tick`, which it does before segments are removed. The
+  /// committed ticks stay those that `stores_` have indexed.
+  void reload_thinned_history(Tick tick) const {
+    const std::lock_guard lock(history_mutex_);
+    if (!history_ || history_->get_retention().interval_ticks == 0 ||
+        !history_->get_retention().has_state(tick))
+      return;
+    const Tick tick_count = history_->get_committed_tick_count();
+    const auto history = std::make_shared<History>(
+        assemble_history(DirectoryRecordSource(directory_, manifest_).read_history_batches()));
+    history->restore_commit_mark(tick_count);
+    history->limit_committed_ticks(tick_count);
+    if (!history->get_retention().has_state(tick) && history->get_committed_tick_count() == tick_count)
+      history_ = history;
+  }
+
   /// Sets `results` at the indices `missing` of `regions`, which have one owner. `fetch` returns an optional
   /// result for each of the given region keys from one store.
   template <typename Result, typename Fetch>
@@ -194,6 +222,7 @@ class DirectoryRecordSource final : public RecordSource {
       std::erase(missing, kNoIndex);
       if (missing.empty()) return;
     }
+    reload_thinned_history(tick);
     throw UnavailableError("{} has no intact copy of region {} at tick {}", directory_.string(),
                            regions[missing.front()].key, tick);
   }
@@ -216,11 +245,14 @@ class DirectoryRecordSource final : public RecordSource {
   }
 
   const std::filesystem::path directory_;
-  const RunDefinition definition_;
+  const RunManifest manifest_;
   std::vector<Store> stores_;
   ThreadPool pool_;
   std::mutex mutex_;
   DecodedTick decoded_;
+  mutable std::mutex history_mutex_;
+  /// Null for a run with an IndexedHistory.
+  mutable std::shared_ptr<const History> history_;
 };
 
 /// Null unless `cache` has the index.
@@ -301,9 +333,10 @@ std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& direc
                            manifest.is_reference ? "run it again" : "`throng run --resume` recomputes it");
   }
   if (uses_cache) cache.write_entry(kIndexName, source->encode_index(*history, applied_batches));
+  source->set_history(history);
   return make_run_reader(
       std::move(manifest.definition), std::move(catalog),
-      [history](const auto& use_history) { use_history(*history); }, source,
+      [source](const auto& use_history) { use_history(*source->get_history()); }, source,
       uses_cache ? std::optional(cache) : std::nullopt);
 }
 

@@ -103,7 +103,14 @@ class HistoryRunReader final : public RunReader {
     auto [generation, state, layout, is_thinned] = locate_tick(tick);
     if (is_thinned) return replay_entities(*this, admit_replay(tick), tick, box);
     std::erase_if(layout.regions, [&](const RegionPlacement& region) { return !region.box.intersects(box); });
-    std::vector<Entity> entities = merge_by_id(source_->read_regions(generation, tick, layout.regions, box));
+    std::vector<Entity> entities;
+    try {
+      entities = merge_by_id(source_->read_regions(generation, tick, layout.regions, box));
+    } catch (const UnavailableError&) {
+      // A live run may have thinned the tick since it was located.
+      if (!locate_tick(tick).is_thinned) throw;
+      return read_entities(tick, box);
+    }
     if (box == kEverywhere && summarize_entities(entities) != state) {
       throw CorruptDataError("the records of tick {} do not have its committed digest", tick);
     }
@@ -117,7 +124,12 @@ class HistoryRunReader final : public RunReader {
     }
     const TickLocation location = locate_tick(tick);
     if (location.is_thinned) return replay_density_records(*this, admit_replay(tick), tick);
-    return source_->read_densities(location.generation, tick, location.layout.regions);
+    try {
+      return source_->read_densities(location.generation, tick, location.layout.regions);
+    } catch (const UnavailableError&) {
+      if (!locate_tick(tick).is_thinned) throw;
+      return read_density_records(tick);
+    }
   }
 
   std::vector<Bytes> read_record_ranges(TickRange ticks, std::span<const uint64_t> keys) override {
@@ -129,13 +141,21 @@ class HistoryRunReader final : public RunReader {
           keys.size(), first_tick, last_tick, kMaxRangeRegionCount, kMaxRangeTickCount);
     }
     const auto [generation, state, layout, is_thinned] = locate_tick(last_tick);
-    if (is_thinned) throw InputError("tick {} is thinned, and has no stored records", last_tick);
+    const Retention retention = get_progress().get_retention();
+    for (Tick tick = first_tick; tick <= last_tick; ++tick) {
+      if (!retention.has_state(tick)) throw InputError("tick {} is thinned, and has no stored records", tick);
+    }
+    const TickLocation first = locate_tick(first_tick);
+    if (first.generation != generation)
+      throw InputError("ticks {} and {} are of different generations", first_tick, last_tick);
     std::vector<RegionPlacement> regions;
     for (const uint64_t key : keys) {
       const auto region = std::ranges::find(layout.regions, key, &RegionPlacement::key);
       if (region == layout.regions.end() || std::ranges::count(keys, key) > 1 ||
           (!regions.empty() && region->owner != regions.front().owner))
         throw InputError("region {:x} is not in tick {}, is repeated, or has another owner", key, last_tick);
+      if (std::ranges::count(first.layout.regions, key, &RegionPlacement::key) == 0)
+        throw InputError("region {:x} is not in tick {}", key, first_tick);
       regions.push_back(*region);
     }
     return source_->read_record_ranges(

@@ -3,6 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "compiler/compiler.h"
+#include "storage/entity_codec.h"
+#include "storage/run_directory.h"
+#include "storage/stored_tick_count.h"
+#include "support/temporary_directory.h"
 
 namespace throng {
 namespace {
@@ -68,6 +72,50 @@ TEST(TickReplayer, ContinuesWithinAnIntervalAndOtherwiseStartsAtTheRetainedTick)
   for (const Tick tick : {151, 151, 199, 170, 1, 49, 51})
     EXPECT_TRUE(reader->read_entities(tick, kEverywhere) == run->states[tick]) << tick;
   EXPECT_EQ(run->read_ticks, (std::vector<Tick>{150, 150, 0, 50}));
+}
+
+TEST(TickReplayer, RecomputesTheTicksThatADirectoryLosesToThinningAfterItIsOpened) {
+  constexpr uint64_t kRun = 1;
+  const auto run = std::make_shared<ThinnedRun>(20);
+  const TemporaryDirectory temporary;
+  const std::filesystem::path directory = temporary.get_path() / "run";
+  create_run_directory(directory, {kRun, run->definition}, *run->load_world());
+  SegmentStore store(get_system_file_system(),
+                     get_segment_directory(get_nodes_directory(directory) / "0", kRun), kRun);
+  for (const TickSummary& summary : run->batch.ticks) {
+    const std::vector<Entity>& entities = run->states[summary.tick];
+    std::vector<Record> records = {
+        {{0, RecordKind::kSnapshot, static_cast<uint32_t>(entities.size()), summary.state.digest}}};
+    encode_snapshot(entities, records[0].payload);
+    if (summary.tick % kIntervalTicks == 0) records.push_back({{0, RecordKind::kRetained}});
+    store.append_frame(
+        encode_frame({.run = kRun, .generation = summary.generation, .tick = summary.tick}, records));
+  }
+  const auto append_batch = [&](const HistoryBatch& batch) {
+    store.append_frame(encode_history_frame(kRun, encode_history_batch(batch)));
+    store.close_segments();
+  };
+  run->batch.retention.thinned_tick_count = 0;
+  append_batch(run->batch);
+  const auto committed_count = StoredTickCount::locate_committed_count(directory);
+  committed_count.raise_count(150);
+  const std::array readers = {open_run_directory(directory), open_run_directory(directory)};
+  EXPECT_TRUE(readers[0]->read_entities(60, kEverywhere) == run->states[60]);
+
+  committed_count.raise_count(kTickCount);
+  store.thin_frames(kTickCount, {});
+  EXPECT_THROW(readers[0]->read_entities(61, kEverywhere), UnavailableError);
+  append_batch({.sequence = 1, .retention = {1, kIntervalTicks, kTickCount}});
+  EXPECT_TRUE(readers[0]->read_entities(61, kEverywhere) == run->states[61]);
+  EXPECT_EQ(readers[0]->get_progress().committed_tick_count, 150);
+  EXPECT_FALSE(readers[1]->read_density(60).empty());
+}
+
+TEST(TickReplayer, RefusesARangeOfRecordsWithAThinnedTick) {
+  const auto run = std::make_shared<ThinnedRun>(21);
+  const std::unique_ptr<RunReader> reader = open_thinned_run(run);
+  for (const TickRange ticks : {TickRange{99, 100}, {50, 100}, {100, 101}})
+    EXPECT_THROW(reader->read_record_ranges(ticks, std::array{uint64_t{0}}), InputError);
 }
 
 TEST(TickReplayer, RefusesAResultWithAnotherDigestThanTheCommittedOne) {
