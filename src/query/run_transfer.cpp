@@ -83,7 +83,7 @@ class RunCopier {
     batch.layouts.erase(layout, batch.layouts.end());
   }
 
-  /// A window starts at a tick that has its state.
+  /// The next window starts at a tick that has its state.
   std::vector<TickSummary> read_summaries(Tick first_tick) {
     constexpr Tick kPageTickCount = 250;
     const auto region_count = static_cast<double>(source_.get_layout(first_tick).regions.size());
@@ -112,11 +112,12 @@ class RunCopier {
     return summaries;
   }
 
-  /// A thinned tick gets the layout of the retained tick before it.
+  /// A thinned tick gets the layout of the retained tick before it. The first one needs its own, and is
+  /// thinned if the copy or the source was resumed after an interrupted transfer.
   std::vector<Layout> read_layouts(std::span<const TickSummary> summaries) {
     std::vector<Layout> layouts;
     for (auto summary = summaries.rbegin(); summary != summaries.rend(); ++summary) {
-      if (!retention_.has_state(summary->tick)) continue;
+      if (!retention_.has_state(summary->tick) && summary + 1 != summaries.rend()) continue;
       Layout& layout = layouts.emplace_back(source_.get_layout(summary->tick));
       const auto has_same_layout = [&, generation = summary->generation](const TickSummary& earlier) {
         return earlier.tick >= layout.first_tick && earlier.generation == generation &&
@@ -143,6 +144,7 @@ class RunCopier {
         part.estimated_bytes +=
             static_cast<double>(summary->stored_bytes) / static_cast<double>(layout->regions.size());
       }
+      if (!retention_.has_state(layout->first_tick)) continue;
       for (const RegionPlacement& region : layout->regions) {
         part.region = region;
         const auto [entry, is_new] = last_span_indices.try_emplace(region.key, spans.size());

@@ -63,6 +63,48 @@ void verify_checksums(const fs::path& directory, nlohmann::json document) {
               get_system_file_system().read_file(get_catalog_path(directory)));
 }
 
+/// Writes the files that follow the catalog, the manifest last.
+void write_run_files(const fs::path& directory, const RunManifest& manifest, const WorldFile& world,
+                     const fs::path& parent_directory) {
+  const ByteSpan catalog = world.get_section_bytes(kCatalogSection);
+  FileSystem& file_system = get_system_file_system();
+  file_system.replace_file(get_world_path(directory), world.get_bytes());
+  for (const Ancestor& ancestor : manifest.ancestors)
+    link_segments(parent_directory, directory, ancestor.run);
+  if (!manifest.is_reference) StoredTickCount::locate_committed_count(directory).raise_count(0);
+  nlohmann::json document = {
+      {"is_reference", manifest.is_reference},
+      {"format_version", kFormatVersion},
+      {"catalog_checksum", format_checksum(catalog)},
+      {"run", format_run_id(manifest.run)},
+      {"definition", nlohmann::json::parse(serialize_run_definition(manifest.definition))}};
+  for (const Ancestor& ancestor : manifest.ancestors) {
+    document["ancestors"].push_back(
+        {{"run", format_run_id(ancestor.run)}, {"last_shared_tick", ancestor.last_shared_tick}});
+  }
+  if (manifest.retained_tick_count != 0) document["retained_tick_count"] = manifest.retained_tick_count;
+  document["checksum"] = format_checksum(view_as_bytes(document.dump()));
+  file_system.replace_file(get_manifest_path(directory), view_as_bytes(document.dump(2) + "\n"));
+}
+
+/// Whether `directory` has only what a killed create_run_directory of `world`, without ancestors, leaves.
+bool is_incomplete_run_directory(const fs::path& directory, const WorldFile& world) {
+  const auto is_prefix = [](const fs::path& path, ByteSpan bytes) {
+    return fs::is_regular_file(path) &&
+           view_as_text(bytes).starts_with(view_as_text(get_system_file_system().read_file(path)));
+  };
+  if (!is_prefix(get_catalog_path(directory), world.get_section_bytes(kCatalogSection))) return false;
+  for (const fs::path& path : fs::directory_iterator(directory)) {
+    const bool is_own_file =
+        path == get_catalog_path(directory) || is_temporary_file(path) ||
+        (path == get_world_path(directory) && is_prefix(path, world.get_bytes())) ||
+        (path.filename() == "committed" &&
+         StoredTickCount::locate_committed_count(directory).read_count().value_or(0) == 0);
+    if (!is_own_file) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::string format_run_id(uint64_t run) {
@@ -153,25 +195,27 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
   const DeferredSignals signals;
   // Exclusive creation fails for the second of two processes that passed the check at once.
   const auto catalog_file = file_system.create_file(get_catalog_path(directory));
-  catalog_file->append_bytes(catalog);
-  catalog_file->sync_file();
-  file_system.replace_file(get_world_path(directory), world.get_bytes());
-  for (const Ancestor& ancestor : manifest.ancestors)
-    link_segments(parent_directory, directory, ancestor.run);
-  if (!manifest.is_reference) StoredTickCount::locate_committed_count(directory).raise_count(0);
-  nlohmann::json document = {
-      {"is_reference", manifest.is_reference},
-      {"format_version", kFormatVersion},
-      {"catalog_checksum", format_checksum(catalog)},
-      {"run", format_run_id(manifest.run)},
-      {"definition", nlohmann::json::parse(serialize_run_definition(manifest.definition))}};
-  for (const Ancestor& ancestor : manifest.ancestors) {
-    document["ancestors"].push_back(
-        {{"run", format_run_id(ancestor.run)}, {"last_shared_tick", ancestor.last_shared_tick}});
+  try {
+    catalog_file->append_bytes(catalog);
+    catalog_file->sync_file();
+    write_run_files(directory, manifest, world, parent_directory);
+  } catch (const std::exception&) {
+    // The directory was empty, and the repeated command needs it so.
+    std::error_code ignored;
+    for (const fs::path& path :
+         {get_manifest_path(directory), get_nodes_directory(directory), directory / "committed",
+          get_world_path(directory), get_catalog_path(directory)})
+      fs::remove_all(path, ignored);
+    throw;
   }
-  if (manifest.retained_tick_count != 0) document["retained_tick_count"] = manifest.retained_tick_count;
-  document["checksum"] = format_checksum(view_as_bytes(document.dump()));
-  file_system.replace_file(get_manifest_path(directory), view_as_bytes(document.dump(2) + "\n"));
+}
+
+void complete_run_directory(const fs::path& directory, const RunManifest& manifest, const WorldFile& world) {
+  if (!is_incomplete_run_directory(directory, world)) return create_run_directory(directory, manifest, world);
+  remove_abandoned_temporary_files(directory);
+  get_system_file_system().replace_file(get_catalog_path(directory),
+                                        world.get_section_bytes(kCatalogSection));
+  write_run_files(directory, manifest, world, {});
 }
 
 RunManifest read_run_manifest(const fs::path& directory) {

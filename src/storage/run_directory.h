@@ -48,6 +48,11 @@ void create_run_directory(const std::filesystem::path& directory, const RunManif
 void create_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
                           const WorldFile& world, const std::filesystem::path& parent_directory = {});
 
+/// As create_run_directory for a run without ancestors, but it also accepts the files of a call that was
+/// killed.
+void complete_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
+                            const WorldFile& world);
+
 bool has_run_manifest(const std::filesystem::path& directory);
 
 /// Throws InputError unless `directory` is absent or empty.

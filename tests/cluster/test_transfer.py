@@ -1,7 +1,9 @@
 """`cluster download` and `cluster upload`."""
 
+import functools
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -116,6 +118,54 @@ def test_a_download_continues_after_its_committed_ticks(cluster, scenario, refer
     other_run = cluster.submit_run(scenario, "--ticks", 1, "--wait")
     result = call_throng("cluster", "download", other_run, "--output", download)
     assert (result.returncode, "already holds a run" in result.stderr) == (EXIT_BAD_INPUT, True)
+
+
+@pytest.mark.parametrize("tick_count", [123, 149])
+def test_a_download_continues_at_a_thinned_tick(cluster, scenario, reference_run, tmp_path, tick_count):
+    run = cluster.submit_run(scenario, "--retain-ticks", 60, "--wait")
+    download = tmp_path / "download"
+    run_throng("cluster", "download", run, "--output", download)
+    (download / "finished").unlink()
+    (count_file,) = (download / "committed").iterdir()
+    count_file.rename(count_file.with_name(str(tick_count)))
+    run_throng("cluster", "download", run, "--output", download)
+    assert export_run(download, tmp_path / "a.csv") == export_run(reference_run, tmp_path / "b.csv")
+    uploaded = run_throng("cluster", "upload", download, "--cluster", cluster.url).strip()
+    assert describe_run(uploaded, (123, 149, 150)) == describe_run(run, (123, 149, 150))
+
+
+def limit_file_size(size):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, size))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+
+def test_a_download_continues_in_a_directory_without_manifest(cluster, scenario, reference_run, tmp_path):
+    run = cluster.submit_run(scenario, "--wait")
+    for name in ("catalog.bin", "world.bin"):
+        arguments = ("cluster", "download", run, "--output", download := tmp_path / name)
+        # SIGXFSZ ends the process within that file.
+        set_limit = functools.partial(limit_file_size, (reference_run / name).stat().st_size // 2)
+        subprocess.run(make_command(*arguments), preexec_fn=set_limit, capture_output=True, check=False)
+        assert (download / "catalog.bin").exists()
+        assert not (download / "run.json").exists()
+
+        (download / "world.bin").write_text("another file")
+        assert call_throng(*arguments).returncode == EXIT_BAD_INPUT
+        (download / "world.bin").rename(download / "notes.txt")
+        assert call_throng(*arguments).returncode == EXIT_BAD_INPUT
+        (download / "notes.txt").unlink()
+        run_throng(*arguments)
+        assert run_throng("digest", download) == run_throng("digest", reference_run)
+
+
+def test_a_failed_write_leaves_the_output_directory_empty(scenario, reference_run, tmp_path):
+    def set_limit():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        limit_file_size((reference_run / "world.bin").stat().st_size // 2)
+
+    command = make_command("reference", scenario, "--output", tmp_path / "run")
+    assert subprocess.run(command, preexec_fn=set_limit, capture_output=True, check=False).returncode != 0
+    assert list((tmp_path / "run").iterdir()) == []
 
 
 def test_a_download_waits_for_unreachable_ticks(cluster, scenario, reference_run, tmp_path):

@@ -71,12 +71,13 @@ void prepare_directory(const std::filesystem::path& directory, const RunManifest
         existing.ancestors.empty())
       return;
   }
-  check_output_directory(directory);
+  if (has_run_manifest(directory) || !std::filesystem::exists(get_catalog_path(directory)))
+    check_output_directory(directory);
   const std::string world =
       ClusterClient(url.cluster_url).send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
   if (!has_file_hash(view_as_bytes(world), manifest.definition.world_hash))
     throw CorruptDataError("the world file of run {} does not have the hash in its definition", url.run_id);
-  create_run_directory(directory, manifest, WorldFile(view_as_bytes(world), nullptr));
+  complete_run_directory(directory, manifest, WorldFile(view_as_bytes(world), nullptr));
 }
 
 /// As for a leader, the time distinguishes it from a generation that has left frames but no history.
