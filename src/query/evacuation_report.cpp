@@ -98,7 +98,11 @@ std::optional<Tick> EvacuationReport::find_full_tick(const Catalog& catalog, uin
 
 EvacuationReport build_evacuation_report(RunReader& reader, Tick max_tick) {
   const RunProgress progress = reader.get_progress();
-  if (progress.committed_tick_count == 0) throw UnavailableError("the run has no committed tick yet");
+  if (progress.committed_tick_count == 0) {
+    // Throws InputError if the run has stopped before that tick.
+    reader.get_layout(0);
+    throw UnavailableError("the run has no committed tick yet");
+  }
   EvacuationReport report(reader.get_catalog_header());
   const Tick last_tick = progress.committed_tick_count - 1;
   report.is_finished = progress.is_finished && last_tick <= max_tick;

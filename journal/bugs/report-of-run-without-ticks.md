@@ -1,0 +1,8 @@
+# `report` and `compare` said "try again" for a run that was cancelled in the queue
+
+- **Found by:** the clients' tester (a model).
+- **Showed as:** exit status 3 for good, where `read` and `export` exit with 2.
+- **Cause:** `build_evacuation_report` threw `UnavailableError` for every run without ticks.
+- **Fix:** it first locates tick 0, like the other readers.
+- **Cost:** none.
+- **Test:** `test_a_run_that_was_cancelled_in_the_queue_is_bad_input`.
