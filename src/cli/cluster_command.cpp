@@ -291,7 +291,7 @@ void execute_cancel(const RunUrl& url) {
 
 void execute_delete(const RunUrl& url) {
   ClusterClient client(url.cluster_url);
-  client.send_request("DELETE", "/runs/" + url.run_id);
+  client.delete_run(parse_run_id(url.run_id));
   try {
     for (const std::string& message : client.get_status().removal_blockers) spdlog::warn("{}", message);
   } catch (const UnavailableError& error) {

@@ -163,7 +163,7 @@ class ClusterStudy {
 
   void delete_run(const ListedRun& run) {
     try {
-      client_.send_request("DELETE", "/runs/" + format_run_id(run.request.run));
+      client_.delete_run(run.request.run);
     } catch (const InputError&) {
       spdlog::debug("run {} is already deleted, or was never listed", format_run_id(run.request.run));
     }

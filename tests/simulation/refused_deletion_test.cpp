@@ -32,5 +32,26 @@ SIMULATION_TEST(RefusedDeletionTest, AnUnlistedRunStaysUnlistedUntilItsManifestR
   cluster.finish_run();
 }
 
+SIMULATION_TEST(RefusedDeletionTest, ARepeatedDeletionIsRefusedOnlyOnceTheNodesHaveTheTombstone) {
+  TestCluster cluster;
+  cluster.start_run();
+  cluster.finish_run();
+  Server& node = cluster.get_nodes().front();
+  node.process->pause_process();
+  std::array<std::optional<std::exception_ptr>, 2> answers;
+  for (auto& answer : answers) {
+    cluster.find_leader()->get_coordinator().delete_run(
+        TestCluster::kRun, [&answer](const std::exception_ptr& error) { answer = error; });
+  }
+  cluster.forget_run(TestCluster::kRun);
+  cluster.run_for(std::chrono::milliseconds(100));
+  EXPECT_FALSE(answers[0] || answers[1]);
+  node.process->resume_process();
+  cluster.run_until("the leader answers", [&] { return answers[0] && answers[1]; });
+  EXPECT_EQ(*answers[0], nullptr);
+  ASSERT_NE(*answers[1], nullptr);
+  EXPECT_THROW(std::rethrow_exception(*answers[1]), InputError);
+}
+
 }  // namespace
 }  // namespace throng

@@ -332,11 +332,23 @@ class CoordinatorMachine final : public Coordinator {
       };
       const auto unknown = cast_error<UnknownRunError>(error);
       if (!unknown) return refuse(error);
-      if (!fence_.has_waiting_nodes()) return term_->queue.confirm_absence(unknown->run, refuse);
+      if (!fence_.has_waiting_nodes()) return confirm_absence(unknown->run, refuse);
       answer(
           std::make_exception_ptr(UnavailableError("the leader has not adopted the nodes' cluster ID yet")),
           Result()...);
     };
+  }
+
+  /// A client that repeats a deletion takes the refusal for its success, so that waits for the tombstone too.
+  void confirm_absence(RunId run, const Callback<>& refuse) {
+    const auto is_on_nodes = [this, run] {
+      const wire::RunEntry* const entry = run_table_.find_entry(run);
+      return entry == nullptr || !entry->is_deleted() ||
+             (run_table_.is_deletion_stored(*entry) && term_->queue.get_sweeper().is_spread(run));
+    };
+    if (is_on_nodes()) return term_->queue.confirm_absence(run, refuse);
+    store_edits_on_nodes(is_on_nodes,
+                         [=, this](const std::exception_ptr&) { term_->queue.confirm_absence(run, refuse); });
   }
 
   /// False while the previous leader may still answer, and while this one reaches neither the metadata store

@@ -48,6 +48,11 @@ std::string describe_failure(const std::string& url, httplib::Error error) {
   throw Error("{}", message);
 }
 
+std::string take_body(httplib::Response response, const std::string& target) {
+  if (response.status != 200) throw_response_error(response, target);
+  return std::move(response.body);
+}
+
 httplib::Result send_once(HttpClient& client, const std::string& method, const std::string& target,
                           std::string_view body) {
   if (method == "PUT") {
@@ -162,34 +167,50 @@ httplib::Result ClusterClient::send_to_leader(LeaderConnection& connection, cons
   return result.get();
 }
 
-std::string ClusterClient::send_request(const std::string& method, const std::string& target,
-                                        std::string_view body) {
+httplib::Response ClusterClient::receive_response(LeaderConnection& connection, const std::string& method,
+                                                  const std::string& target, std::string_view body) const {
+  httplib::Result result = send_to_leader(connection, method, target, body);
+  if (!result) {
+    const httplib::Error error = classify_http_error(*connection.client, result.error());
+    throw UnavailableError("{}", describe_failure(connection.url, error));
+  }
+  if (result->has_header("Throng-Standby"))
+    throw UnavailableError("{} is no longer the leader", connection.url);
+  return std::move(*result);
+}
+
+httplib::Response ClusterClient::repeat_request(const std::string& method, const std::string& target,
+                                                std::string_view body, int& attempt_count) {
   std::optional<Clock::time_point> deadline;
   while (true) {
-    std::unique_ptr<httplib::Response> response;
     try {
       LeaderConnection connection = acquire_connection();
-      httplib::Result result = send_to_leader(connection, method, target, body);
-      if (!result) {
-        const httplib::Error error = classify_http_error(*connection.client, result.error());
-        throw UnavailableError("{}", describe_failure(connection.url, error));
-      }
-      if (result->has_header("Throng-Standby"))
-        throw UnavailableError("{} is no longer the leader", connection.url);
-      const bool is_confirmed = !result->has_header("Throng-Unconfirmed");
+      ++attempt_count;
+      httplib::Response response = receive_response(connection, method, target, body);
+      const bool is_confirmed = !response.has_header("Throng-Unconfirmed");
       if (connection.is_reused && !is_confirmed) continue;
-      response = std::make_unique<httplib::Response>(std::move(*result));
       const std::lock_guard lock(mutex_);
       if (method == "GET" && is_confirmed) idle_connections_.push_back(std::move(connection));
+      return response;
     } catch (const UnavailableError&) {
       if (!deadline) deadline = Clock::now() + leader_timeout_;
       if (Clock::now() >= *deadline) throw;
       std::this_thread::sleep_for(kRetryDelay);
-      continue;
     }
-    if (response->status != 200) throw_response_error(*response, target);
-    return std::move(response->body);
   }
+}
+
+std::string ClusterClient::send_request(const std::string& method, const std::string& target,
+                                        std::string_view body) {
+  int attempt_count = 0;
+  return take_body(repeat_request(method, target, body, attempt_count), target);
+}
+
+std::string ClusterClient::send_request_once(const std::string& method, const std::string& target,
+                                             std::string_view body) {
+  LeaderConnection connection =
+      retry_while_unavailable(leader_timeout_, [this] { return connect_to_leader(); });
+  return take_body(receive_response(connection, method, target, body), target);
 }
 
 std::string ClusterClient::post_with_retries(const std::string& target, std::string_view body) {
@@ -225,6 +246,14 @@ void ClusterClient::submit_run(RunRequest request, ByteSpan world) {
                    view_as_text(world));
     send_request("POST", "/runs", json(request).dump(-1, ' ', false, json::error_handler_t::replace));
   });
+}
+
+void ClusterClient::delete_run(RunId run) {
+  const std::string target = "/runs/" + format_run_id(run);
+  int attempt_count = 0;
+  const httplib::Response response = repeat_request("DELETE", target, {}, attempt_count);
+  const bool is_already_deleted = response.status == 400 && attempt_count > 1;
+  if (response.status != 200 && !is_already_deleted) throw_response_error(response, target);
 }
 
 bool has_run_finished(const RunStatus& status) {

@@ -21,6 +21,9 @@ class ClusterClient {
   /// Returns the response's body. It repeats the request after a change of leader, so that must be
   /// idempotent.
   std::string send_request(const std::string& method, const std::string& target, std::string_view body = {});
+  /// For a request that is not idempotent. Throws UnavailableError if it may have been served without a
+  /// response.
+  std::string send_request_once(const std::string& method, const std::string& target, std::string_view body);
   /// As send_request for a POST, which it also repeats after status 503, for up to the leader timeout.
   std::string post_with_retries(const std::string& target, std::string_view body = {});
 
@@ -32,6 +35,8 @@ class ClusterClient {
   std::string resolve_owner(const std::string& label) const;
   /// Uploads `world`, a world file, unless it is empty. `request.run` is not zero.
   void submit_run(RunRequest request, ByteSpan world);
+  /// Throws InputError for an unknown run, unless an attempt whose response was lost may have deleted it.
+  void delete_run(RunId run);
 
  private:
   struct LeaderConnection {
@@ -48,6 +53,12 @@ class ClusterClient {
   /// A slow response is awaited only while its server is still the leader and answers other requests.
   httplib::Result send_to_leader(LeaderConnection& connection, const std::string& method,
                                  const std::string& target, std::string_view body) const;
+  /// Returns the leader's response, of any status. Throws UnavailableError.
+  httplib::Response receive_response(LeaderConnection& connection, const std::string& method,
+                                     const std::string& target, std::string_view body) const;
+  /// Repeats the request until a leader answers it, and adds each attempt that was sent to `attempt_count`.
+  httplib::Response repeat_request(const std::string& method, const std::string& target,
+                                   std::string_view body, int& attempt_count);
 
   std::string url_;
   std::vector<std::string> coordinator_urls_;

@@ -17,6 +17,7 @@ namespace {
 constexpr auto kUploadRetryTimeout = std::chrono::seconds(60);
 constexpr auto kUploadRetryDelay = std::chrono::milliseconds(200);
 
+/// The leader counts each part that it receives, so a lost response ends the generation.
 class ClusterTarget final : public TransferTarget {
  public:
   ClusterTarget(ClusterClient& client, const TransferStart& start)
@@ -24,11 +25,11 @@ class ClusterTarget final : public TransferTarget {
         path_(fmt::format("/runs/{}/upload/{}", format_run_id(start.run), start.generation)) {}
 
   void store_frames(NodeId owner, ByteSpan frames) override {
-    client_.send_request("PUT", fmt::format("{}/frames/{}", path_, owner), view_as_text(frames));
+    client_.send_request_once("PUT", fmt::format("{}/frames/{}", path_, owner), view_as_text(frames));
   }
 
   void commit_batch(HistoryBatch batch) override {
-    client_.send_request("PUT", path_ + "/history", view_as_text(encode_history_batch(batch)));
+    client_.send_request_once("PUT", path_ + "/history", view_as_text(encode_history_batch(batch)));
   }
 
  private:
