@@ -1,6 +1,8 @@
 """The status after a start of all coordinators, while nodes of two hosts are down."""
 
-from throng_cli import run_throng, start_cluster, wait_until
+import subprocess
+
+from throng_cli import make_command, run_throng, start_cluster, wait_until
 
 
 def is_unreachable(cluster, node_id):
@@ -27,3 +29,24 @@ def test_the_status_is_unconfirmed_until_a_missing_node_is_declared_lost(
 
         run_throng("cluster", "drain", "--cluster", cluster.url, "--node", 2, "--lost")
         wait_until(lambda: cluster.get_status().get("is_confirmed"))
+
+
+def test_the_download_of_an_unfinished_run_waits_for_a_confirmed_status(tmp_path, long_scenario):
+    with start_cluster(tmp_path / "cluster", "--nodes", 2, "--threads", 1) as cluster:
+        run = cluster.submit_run(long_scenario, "--rate", 2)
+        cluster.wait_for_ticks(run, 3)
+        run_throng("cluster", "cancel", run)
+        run_throng("cluster", "add", "--dir", cluster.directory, "--nodes", 2)
+        # This returns once etcd has stored the IDs of the nodes.
+        run_throng("cluster", "recover", "--cluster", cluster.url)
+        late_nodes, coordinators = cluster.list_processes("node")[2:], cluster.list_processes("coordinator")
+        cluster.kill_processes(coordinators + late_nodes)
+        cluster.restart_processes(coordinators)
+        wait_until(lambda: cluster.get_status().get("awaited_nodes") == [2, 3])
+        command = make_command("cluster", "download", run, "--output", tmp_path / "download")
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as download:
+            assert any("the status is unconfirmed" in line for line in download.stderr)
+            cluster.restart_processes(late_nodes)
+            _, log = download.communicate()
+        assert download.returncode == 0, log
+        assert run_throng("digest", tmp_path / "download") == run_throng("digest", run)

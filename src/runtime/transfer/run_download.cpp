@@ -123,10 +123,18 @@ void download_run(const std::string& url, const std::filesystem::path& directory
   std::chrono::seconds retry_delay = kMinDownloadRetryDelay;
   while (true) {
     try {
+      const bool is_complete =
+          progress.is_finished || ClusterClient(run_url.cluster_url).get_run_status(run).is_confirmed;
       download_remaining_ticks(*source, run, directory, [&](Tick copied_tick_count, Tick tick_count) {
         deadline.reset();
         observe_progress(copied_tick_count, tick_count);
       });
+      // Nodes that have not answered may hold further ticks of an unfinished run.
+      if (!is_complete) {
+        throw UnavailableError(
+            "run {} may have further ticks, because the status is unconfirmed; see `throng cluster status`",
+            run_url.run_id);
+      }
       break;
     } catch (const UnavailableError& error) {
       if (!deadline) {

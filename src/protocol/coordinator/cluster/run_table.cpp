@@ -88,6 +88,12 @@ std::vector<NodeId> RunTable::list_known_nodes() const {
   return list_node_ids(leadership_.get_state().known_nodes());
 }
 
+bool RunTable::may_lack_ticks() const {
+  return may_lack_writes() && std::ranges::any_of(get_entries(), [](const wire::RunEntry& entry) {
+           return !entry.is_deleted() && get_run_state(entry) != RunState::kFinished;
+         });
+}
+
 bool RunTable::is_node_known(NodeId node) const {
   return std::ranges::binary_search(leadership_.get_state().known_nodes(), uint32_t{node});
 }

@@ -56,6 +56,8 @@ class RunTable {
   bool may_lack_writes() const {
     return leadership_.get_state().may_lack_writes() || leadership_.get_stored_state().may_lack_writes();
   }
+  /// Whether those writes may include ticks of a listed run. A finished run has its final count.
+  bool may_lack_ticks() const;
   /// Whether `node` has registered with any leader, and has not expired.
   bool is_node_known(NodeId node) const;
   /// Those nodes, in ascending order.

@@ -24,7 +24,8 @@ void DepartureTracker::update_departures(const std::function<bool(NodeId)>& is_n
     NodeEvidence evidence{
         .is_leaving = true,
         .has_pending_ticks = is_needed(member->id),
-        .are_runs_listed = are_runs_listed && !sweeper_.get_registry().is_silent(member->id)};
+        .are_runs_listed = are_runs_listed && !sweeper_.get_registry().is_silent(member->id),
+        .may_lack_ticks = run_table_.may_lack_ticks()};
     if (evidence.has_pending_ticks || has_lost_holder) node.goals.clear();
     if (!evidence.has_pending_ticks) evidence.copies = check_goals(member->id, node.goals);
     if (const std::optional<std::string_view> dependency = find_node_dependency(evidence)) {

@@ -8,11 +8,12 @@ namespace throng {
 /// Gathers the evidence of find_node_dependency for each leaving node, and tells it when it may exit.
 class DepartureTracker {
  public:
-  DepartureTracker(Environment& environment, const NodeClient& node_client, const RunArchives& archives,
-                   const RunSweeper& sweeper)
+  DepartureTracker(Environment& environment, const NodeClient& node_client, const RunTable& run_table,
+                   const RunArchives& archives, const RunSweeper& sweeper)
       : environment_(environment),
         start_time_(environment.get_time()),
         node_client_(node_client),
+        run_table_(run_table),
         archives_(archives),
         sweeper_(sweeper) {}
 
@@ -50,6 +51,7 @@ class DepartureTracker {
   Environment& environment_;
   const Time start_time_;
   const NodeClient& node_client_;
+  const RunTable& run_table_;
   const RunArchives& archives_;
   const RunSweeper& sweeper_;
   std::map<NodeId, LeavingNode> nodes_;

@@ -67,10 +67,11 @@ void DrainTracker::update_drains() {
   }
   std::erase_if(audit_numbers_, [this](const auto& entry) { return !archives_.contains(entry.first); });
   for (const auto& [run, archive] : archives_) update_audit(*archive);
+  for (const NodeId node : list_dispensable_nodes(draining_nodes_, run_table_.may_lack_ticks()))
+    run_table_.finish_drain(node);
   // The nodes may still bring a later list of drains.
   if (run_table_.may_lack_writes()) return;
-  for (const NodeId node : list_drained_nodes()) run_table_.finish_drain(node);
-  for (const NodeId node : list_dispensable_nodes(departed_nodes_)) {
+  for (const NodeId node : list_dispensable_nodes(departed_nodes_, false)) {
     spdlog::info("the ID of node {} has expired: it is down, and no record depends on it", node);
     run_table_.expire_node(node);
   }
@@ -103,9 +104,12 @@ void DrainTracker::update_audit(RunArchive& archive) {
   }
 }
 
-std::vector<NodeId> DrainTracker::list_dispensable_nodes(const std::set<NodeId>& nodes) const {
+std::vector<NodeId> DrainTracker::list_dispensable_nodes(const std::set<NodeId>& nodes,
+                                                         bool may_lack_ticks) const {
   if (nodes.empty() || membership_.has_overdue_member() || are_draining_nodes_in_use()) return {};
-  NodeEvidence evidence{.are_runs_listed = sweeper_.are_runs_listed(), .copies = CopyEvidence::kReplicated};
+  NodeEvidence evidence{.are_runs_listed = sweeper_.are_runs_listed(),
+                        .may_lack_ticks = may_lack_ticks,
+                        .copies = CopyEvidence::kReplicated};
   bool has_irreparable_run = false;
   for (const auto& [run, archive] : archives_) {
     if (!archive->get_error().empty()) continue;
@@ -132,7 +136,14 @@ std::vector<NodeId> DrainTracker::list_dispensable_nodes(const std::set<NodeId>&
 }
 
 std::vector<NodeId> DrainTracker::list_drained_nodes() const {
-  return list_dispensable_nodes(draining_nodes_);
+  const wire::DrainList stored = run_table_.get_stored_drain_list();
+  std::set<NodeId> nodes = run_table_.list_released_nodes();
+  std::erase_if(nodes, [&](NodeId node) {
+    return !draining_nodes_.contains(node) || std::ranges::count(stored.nodes(), node) == 0 ||
+           std::ranges::count(stored.unfinished_drains(), node) > 0;
+  });
+  // Either all ticks were known at the end of these drains, or the operator has declared the disks lost.
+  return list_dispensable_nodes(nodes, false);
 }
 
 }  // namespace throng

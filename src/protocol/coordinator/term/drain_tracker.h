@@ -17,7 +17,8 @@ class DrainTracker {
   /// Call it periodically, and after the archives have handled a change of the membership.
   void update_drains();
 
-  /// The draining nodes that may be stopped, reachable or not, in ascending order.
+  /// The nodes that may be stopped, reachable or not, in ascending order. Their drains are stored as
+  /// finished.
   std::vector<NodeId> list_drained_nodes() const;
 
  private:
@@ -26,8 +27,8 @@ class DrainTracker {
   /// Whether the hosts of the other nodes are too few, so that draining nodes receive new records.
   bool are_draining_nodes_in_use() const;
   void update_audit(RunArchive& archive);
-  /// Those of `nodes` whose records have two copies on other nodes.
-  std::vector<NodeId> list_dispensable_nodes(const std::set<NodeId>& nodes) const;
+  /// Those of `nodes` whose records have two copies on other nodes. `may_lack_ticks` is as in NodeEvidence.
+  std::vector<NodeId> list_dispensable_nodes(const std::set<NodeId>& nodes, bool may_lack_ticks) const;
 
   Environment& environment_;
   const Membership& membership_;

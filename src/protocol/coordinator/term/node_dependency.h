@@ -29,6 +29,8 @@ struct NodeEvidence {
   bool has_pending_ticks = true;
   /// Whether the nodes have reported their runs, and all of those are listed.
   bool are_runs_listed = false;
+  /// Whether a listed run may have ticks that only awaited nodes know, so that no audit covers them.
+  bool may_lack_ticks = true;
   /// The least of all listed runs.
   CopyEvidence copies = CopyEvidence::kNone;
 };
@@ -37,6 +39,7 @@ struct NodeEvidence {
 constexpr std::optional<std::string_view> find_node_dependency(const NodeEvidence& evidence) {
   if (evidence.has_pending_ticks) return "uncommitted ticks depend on it";
   if (!evidence.are_runs_listed) return "it may hold runs that are not listed";
+  if (evidence.may_lack_ticks) return "the awaited nodes may know further ticks that it holds";
   if (evidence.copies == CopyEvidence::kNone) return "not all runs are audited";
   if (evidence.copies < (evidence.is_leaving ? CopyEvidence::kHandedOver : CopyEvidence::kReplicated))
     return "other hosts lack copies";

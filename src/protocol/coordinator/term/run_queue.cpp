@@ -68,7 +68,7 @@ RunQueue::RunQueue(Environment& environment, NodeClient& node_client, RunTable& 
       run_scheduler_(environment, node_client, archives_, max_rollback_tick_count,
                      [this](RunId run, const std::string& error) { finish_run(run, error); }),
       drains_(environment, node_client.get_membership(), run_table, archives_, sweeper_, run_scheduler_),
-      departures_(environment, node_client, archives_, sweeper_),
+      departures_(environment, node_client, run_table, archives_, sweeper_),
       scheduler_(environment) {}
 
 void RunQueue::update_runs() {
@@ -295,7 +295,8 @@ RunArchive* RunQueue::find_loaded_archive(RunId run) {
 bool RunQueue::has_merged_all_nodes() const {
   const auto may_lack_ticks = [](const auto& entry) {
     RunArchive& archive = *entry.second;
-    if (get_run_state(archive.get_entry()) > RunState::kRunning) return false;
+    // A run may have been cancelled before the nodes with its history answered.
+    if (get_run_state(archive.get_entry()) == RunState::kFinished) return false;
     return archive.is_loaded() ? archive.is_searching_for_batches() || archive.may_lack_marks()
                                : archive.get_error().empty() && !archive.get_source().get_blocker();
   };

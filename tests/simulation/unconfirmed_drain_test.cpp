@@ -1,0 +1,111 @@
+// Drains and departures while the awaited nodes may know ticks that the leader does not.
+
+#include "simulation/metadata_loss_fixture.h"
+
+namespace throng {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// The metadata store is lost, and the holders of an unfinished run's history are down. The leader has listed
+/// the run from a manifest without ticks, and the operator has cancelled it.
+struct ClusterWithoutHistory : TestCluster {
+  ClusterWithoutHistory() : TestCluster({8, 8, 1}) {
+    start_run();
+    tick_count = find_run_status(kRun)->committed_tick_count;
+    forget_run(kRun);
+    visit_servers(*this, [&](Server& server) { stop_server(server); });
+    for (Server& node : get_nodes()) {
+      const bool has_history = std::ranges::any_of(
+          node.disk.files, [](const auto& file) { return file.first.find("history") != std::string::npos; });
+      (has_history ? late_nodes : running_nodes).push_back(&node);
+    }
+    // No run computes while the nodes are slow.
+    const Duration compute_duration = std::exchange(get_system().timing.compute, 1min);
+    throng::restore_metadata(*this, {}, late_nodes, 0s);
+    run_until("the run is listed", [&] { return find_run_status(kRun).has_value(); });
+    request_cancellation(*this, kRun);
+    get_system().timing.compute = compute_duration;
+    run_for(2min);
+  }
+
+  void start_late_nodes() {
+    for (Server* const node : late_nodes) start_server(*node);
+  }
+
+  /// Checks the committed ticks on the disks of the late nodes, and of the running ones after the first.
+  void check_remaining_disks() {
+    std::vector<std::pair<std::string, SimulatedDisk*>> disks;
+    for (Server& node : get_nodes()) {
+      if (&node != running_nodes.front()) disks.emplace_back(node.host, &node.disk);
+    }
+    get_checker().check_disks(kRun, disks, 2);
+  }
+
+  Tick tick_count = 0;
+  std::vector<Server*> late_nodes;
+  std::vector<Server*> running_nodes;
+};
+
+SIMULATION_TEST(UnconfirmedDrainTest, ADrainWaitsForTheHistoryOfItsRecords) {
+  ClusterWithoutHistory cluster;
+  ASSERT_EQ(cluster.find_run_status(kRun)->committed_tick_count, 0U);
+  const NodeId node = cluster.running_nodes.front()->id;
+  EXPECT_EQ(request_drain(cluster, node), "");
+  cluster.run_for(30s);
+  EXPECT_THAT(cluster.get_status().drained_nodes, IsEmpty());
+  cluster.start_late_nodes();
+  wait_until_drained(cluster, node);
+  cluster.check_remaining_disks();
+}
+
+SIMULATION_TEST(UnconfirmedDrainTest, ALeavingNodeWaitsForTheHistoryOfItsRecords) {
+  ClusterWithoutHistory cluster;
+  Server& node = *cluster.running_nodes.front();
+  cluster.give_notice(node);
+  cluster.run_for(30s);
+  ASSERT_NE(node.process, nullptr);
+  cluster.start_late_nodes();
+  cluster.run_until("the node exits", [&] { return node.process == nullptr; });
+  EXPECT_TRUE(node.has_exited_as_dispensable);
+  cluster.check_remaining_disks();
+}
+
+SIMULATION_TEST(UnconfirmedDrainTest, TheFirstConfirmedStatusHasTheTicksOfACancelledRun) {
+  ClusterWithoutHistory cluster;
+  ASSERT_FALSE(cluster.get_status().is_confirmed);
+  // The metadata store answers sooner than the disks.
+  cluster.get_system().timing.disk = 200ms;
+  cluster.start_late_nodes();
+  for (const Time deadline = cluster.get_time() + 1min; !cluster.get_status().is_confirmed;
+       cluster.run_for(1ms))
+    ASSERT_LT(cluster.get_time(), deadline);
+  EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, cluster.tick_count);
+}
+
+SIMULATION_TEST(UnconfirmedDrainTest, NodesThatWereReportedAsDrainedAreNotAwaited) {
+  TestCluster cluster({4, 4, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  const std::vector<Server*> late_nodes = {&cluster.add_node("late-0"), &cluster.add_node("late-1")};
+  cluster.run_for(5s);
+  restore_metadata(cluster, cluster.get_system().metadata, late_nodes);
+  ASSERT_THAT(cluster.get_status().awaited_nodes, ElementsAre(4, 5));
+  for (const NodeId node : {NodeId(0), NodeId(1)}) EXPECT_EQ(request_drain(cluster, node), "");
+  const auto stop_drained_nodes = [&] {
+    for (const NodeId node : cluster.get_status().drained_nodes)
+      cluster.stop_server(cluster.get_nodes()[node]);
+    return !cluster.get_nodes()[0].process && !cluster.get_nodes()[1].process;
+  };
+  cluster.run_for(30s);
+  stop_drained_nodes();
+  for (Server* const node : late_nodes) cluster.start_server(*node);
+  cluster.run_until("the drained nodes are stopped", stop_drained_nodes);
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.get_status().is_confirmed);
+}
+
+}  // namespace
+}  // namespace throng
