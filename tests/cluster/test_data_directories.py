@@ -1,5 +1,6 @@
 """The data directories of nodes: retired ones, and what a deletion removes."""
 
+import shutil
 from pathlib import Path
 
 from throng_cli import run_throng, start_cluster, wait_until
@@ -53,3 +54,21 @@ def test_a_recovery_awaits_no_node_that_was_retired_before_the_first_run(tmp_pat
         run_throng("cluster", "recover", "--cluster", cluster.url)
         run_throng("cluster", "delete", run)
         wait_until(lambda: not list(cluster.directory.glob("nodes/*/runs/*")))
+
+
+def test_the_drains_of_retired_nodes_leave_a_whole_copy_on_both_others(tmp_path, scenario):
+    with start_cluster(tmp_path / "cluster", "--nodes", 4, "--threads", 1) as cluster:
+        options = ["--ticks", 5, "--split-threshold", 60, "--min-nodes", 4, "--wait"]
+        run_id = cluster.submit_run(scenario, *options).rpartition("/")[2]
+        expected = run_throng("read", f"{cluster.url}/runs/{run_id}", "--tick", 5)
+    with start_cluster(tmp_path / "cluster", "--nodes", 2) as cluster:
+        for node in (2, 3):
+            run_throng("cluster", "drain", "--dir", cluster.directory, "--node", node)
+    # A run directory recomputes nothing, so it shows what a node has.
+    directory = tmp_path / "copy"
+    with start_cluster(tmp_path / "cluster") as cluster:
+        run_throng("cluster", "download", f"{cluster.url}/runs/{run_id}", "--output", directory)
+    for node in (0, 1):
+        shutil.rmtree(directory / "nodes")
+        shutil.copytree(cluster.directory / f"nodes/{node}", directory / "nodes/0")
+        assert run_throng("read", directory, "--tick", 5) == expected

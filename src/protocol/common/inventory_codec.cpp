@@ -93,6 +93,10 @@ BatchSet parse_batch_set(const wire::BatchKeys& keys) {
   return set;
 }
 
+BatchSet parse_own_batches(const wire::Inventory& inventory) {
+  return parse_batch_set(inventory.history_keys()) - parse_batch_set(inventory.retired_history_keys());
+}
+
 uint64_t sum_checksums(const google::protobuf::RepeatedPtrField<std::string>& batches) {
   uint64_t sum = 0;
   for (const std::string& batch : batches) sum += compute_checksum(view_as_bytes(batch));

@@ -25,6 +25,9 @@ wire::BatchKeys encode_batch_set(const BatchSet& keys);
 
 BatchSet parse_batch_set(const wire::BatchKeys& keys);
 
+/// The history batches that count as the node's copies: those in its own directory.
+BatchSet parse_own_batches(const wire::Inventory& inventory);
+
 /// Verifies history batches in transit, since their receiver does not decode the summaries.
 uint64_t sum_checksums(const google::protobuf::RepeatedPtrField<std::string>& batches);
 

@@ -70,14 +70,14 @@ void HistoryLog::list_stored_batches(const Member& member) {
         if (member.session != holder.session) return;
         holder.is_storing = false;
         if (const auto inventory = parse_reply<wire::Inventory>(reply))
-          copies_.at(member.id).keys += keys & parse_batch_set(inventory->history_keys());
+          copies_.at(member.id).keys += keys & parse_own_batches(*inventory);
         send_backlog(member.id);
       }));
 }
 
 void HistoryLog::confirm_batches(NodeId node, const wire::Inventory& inventory) {
   if (!copies_.contains(node)) return;
-  copies_.at(node).keys &= parse_batch_set(inventory.history_keys());
+  copies_.at(node).keys &= parse_own_batches(inventory);
   if (holders_.contains(node)) send_backlog(node);
 }
 

@@ -135,12 +135,18 @@ struct InventoryScanCall : std::enable_shared_from_this<InventoryScanCall> {
       if (inventory.lacks_reference()) scan.unreferenced_nodes.insert(node);
       const BatchSet keys = parse_batch_set(inventory.history_keys());
       if (keys.empty()) continue;
-      scan.copies[node] = {scan.incarnations.at(node), keys & scan.assembled->batches.get_keys()};
+      scan.copies[node] = {scan.incarnations.at(node),
+                           parse_own_batches(inventory) & scan.assembled->batches.get_keys()};
       // A node whose batch could not be fetched must be asked again later.
       if (!boost::icl::within(keys, obtained_keys)) scan.incarnations.erase(node);
     }
     scan.catalog = std::make_shared<RecordCatalog>(spans);
     scan.repair_copies = std::make_shared<RecordCatalog>(repair_spans);
+    for (const auto& [node, inventory] : inventories) {
+      if (inventory.has_own_spans()) spans[node] = parse_spans(inventory.own_spans());
+    }
+    if (std::ranges::any_of(inventories, [](const auto& entry) { return entry.second.has_own_spans(); }))
+      scan.own_copies = std::make_shared<RecordCatalog>(spans);
     return std::move(scan);
   }
 };

@@ -12,6 +12,7 @@ struct InventoryScan {
   std::shared_ptr<const RecordCatalog> catalog;
   /// As in AuditInputs.
   std::shared_ptr<const RecordCatalog> repair_copies;
+  std::shared_ptr<const RecordCatalog> own_copies;
   std::shared_ptr<AssembledHistory> assembled;
   /// The copies on the nodes that have any batch of `assembled`.
   HistoryLog::Copies copies;

@@ -112,7 +112,15 @@ class SpanAuditor {
         count_wide_checkpoint_copies(undrained_targets_.size(), list_sites(undrained_targets_).hosts.size());
   }
 
-  /// The records of the ticks of `span` that are not thinned are on exactly the nodes `holders`.
+  /// The records of the ticks of `span` that are not thinned are on exactly the nodes `sources`.
+  void audit_span_part(const RecordSpan& span, std::span<const NodeId> sources) {
+    sources_ = sources;
+    if (!inputs_.own_copies) return audit_stored_ticks(span, sources);
+    visit_span_parts(span, *inputs_.own_copies, std::bind_front(&SpanAuditor::audit_stored_ticks, this));
+  }
+
+ private:
+  /// Of `sources_`, exactly `holders` have those records in their own directories.
   void audit_stored_ticks(RecordSpan span, std::span<const NodeId> holders) {
     const Tick thinned_count = audit_.retention.thinned_tick_count;
     if (span.first_tick < thinned_count) {
@@ -124,7 +132,6 @@ class SpanAuditor {
     if (span.first_tick <= span.last_tick) audit_span(span, holders);
   }
 
- private:
   /// `span` ends below the thinned tick count. Unless copies are missing or may be surplus, only the
   /// checkpoints need more than the other ticks.
   void audit_retained_ticks(const RecordSpan& span, std::span<const NodeId> holders) {
@@ -153,11 +160,11 @@ class SpanAuditor {
     if (sites.hosts.size() < 2) {
       audit_.under_replicated_count += record_count;
       audit_.first_unsettled_tick = std::min(audit_.first_unsettled_tick, span.first_tick);
-      if (std::ranges::all_of(holders, [this](NodeId holder) { return get_node(holder).is_isolated; }))
+      if (std::ranges::all_of(sources_, [this](NodeId source) { return get_node(source).is_isolated; }))
         audit_.lost_ticks.push_back({span.first_tick, span.last_tick});
-      if (!holders.empty()) add_transfer(span, holders, sites, false);
+      if (!sources_.empty()) add_transfer(span, holders, sites, false);
       if (std::ranges::none_of(holders, std::bind_front(&SpanAuditor::is_staying, this)))
-        add_needed_nodes(holders);
+        add_needed_nodes(sources_);
       return;
     }
     if (sites.domains.size() < 2 && add_transfer(span, holders, sites, true)) {
@@ -202,12 +209,12 @@ class SpanAuditor {
     return leaving_holder != holders.end() ? *leaving_holder : holders[inputs_.seed % holders.size()];
   }
 
-  /// Has one of `holders` copy `span` to a host beyond `sites`: in a further domain if it can, and only there
-  /// with `needs_domain`. Returns false if no target qualifies.
+  /// Has one of `sources_` copy `span` to a host beyond `sites`: in a further domain if it can, and only
+  /// there with `needs_domain`. Returns false if no target qualifies.
   bool add_transfer(const RecordSpan& span, std::span<const NodeId> holders, const CopySites& sites,
                     bool needs_domain) {
     const std::set<std::string_view> all_hosts = list_sites(holders, AuditNode::Role::kDraining).hosts;
-    const NodeId source = choose_source(holders);
+    const NodeId source = choose_source(sources_);
     const AuditNode& source_node = get_node(source);
     const uint64_t lane = source_node.is_leaving ? mix_bits(span.region) % kLeavingTargetCount : 0;
     const uint64_t first_index = mix_bits(inputs_.seed + source + (lane << 32));
@@ -229,7 +236,7 @@ class SpanAuditor {
     }
     if (!best) return false;
     audit_.transfers[{source, best->second}].push_back(span);
-    add_needed_nodes(holders);
+    add_needed_nodes(sources_);
     return true;
   }
 
@@ -296,6 +303,8 @@ class SpanAuditor {
   Audit& audit_;
   std::vector<NodeId> undrained_targets_;
   size_t wide_copy_count_ = 0;
+  /// The nodes that have the records of the current audit_span_part, in any directory.
+  std::span<const NodeId> sources_;
 };
 
 }  // namespace
@@ -315,7 +324,7 @@ Audit audit_records(const SharedHistory& history, Tick tick_count, const Retenti
   Audit audit{retention};
   SpanAuditor auditor(inputs, audit);
   for (const RecordSpan& span : list_needed_spans(history, inputs.first_tick, tick_count, audit))
-    visit_span_parts(span, catalog, std::bind_front(&SpanAuditor::audit_stored_ticks, &auditor));
+    visit_span_parts(span, catalog, std::bind_front(&SpanAuditor::audit_span_part, &auditor));
   merge_ranges(audit.lost_ticks, [](const TickRange&) { return 0; });
   const auto get_chain_key = std::mem_fn(&RecordSpan::get_chain_key);
   for (auto& [link, spans] : audit.transfers) merge_ranges(spans, get_chain_key);

@@ -56,6 +56,8 @@ struct AuditInputs {
   Tick wide_checkpoint_tick = kNoTick;
   /// The copies that repair has made in the run's own directories. No others are ever surplus.
   std::shared_ptr<const RecordCatalog> repair_copies;
+  /// The copies outside retired directories, or null for all. The others are only sources.
+  std::shared_ptr<const RecordCatalog> own_copies;
 };
 
 struct Audit {

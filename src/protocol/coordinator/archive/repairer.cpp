@@ -145,6 +145,8 @@ AuditInputs Repairer::make_audit_inputs(const InventoryScan& scan) const {
   using enum AuditNode::Role;
   const FailureDomains domains(node_client_.get_membership().list_placement_nodes());
   AuditInputs inputs{.seed = environment_.generate_random(), .repair_copies = scan.repair_copies};
+  // The operator may remove a cluster's retired directories, whereas a run directory stays whole.
+  if (shared_ticks_.needs_references) inputs.own_copies = scan.own_copies;
   for (const PlannerNode& target : node_client_.get_membership().list_copy_targets()) {
     if (!is_leaving(target.id)) inputs.targets.push_back(target.id);
   }

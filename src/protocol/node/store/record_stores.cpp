@@ -114,13 +114,19 @@ Generation RecordStores::get_max_generation(const Lineage& lineage) {
 void RecordStores::list_spans(const wire::InventoryRequest& request, wire::Inventory& inventory) {
   const Retention retention{.interval_ticks = request.retention_interval_ticks(),
                             .thinned_tick_count = request.thinned_tick_count()};
+  const bool has_retired_directories = directories_.size() > 1;
   std::vector<RecordSpan> spans;
+  std::vector<RecordSpan> own_spans;
   Tick tick_count = request.has_tick_count() ? request.tick_count() : kNoTick;
   for (int index = 0; index < request.lineage_size() && request.first_tick() < tick_count; ++index) {
     const TickRange ticks{request.first_tick(), tick_count == kNoTick ? kNoTick : tick_count - 1};
     const auto stores = get_run_stores(request.lineage(index));
-    for (const auto& store : stores)
-      std::ranges::copy(join_retained_spans(store->list_spans(ticks), retention), std::back_inserter(spans));
+    for (const auto& store : stores) {
+      const std::vector<RecordSpan> store_spans = join_retained_spans(store->list_spans(ticks), retention);
+      std::ranges::copy(store_spans, std::back_inserter(spans));
+      if (has_retired_directories && store == stores.front())
+        std::ranges::copy(store_spans, std::back_inserter(own_spans));
+    }
     if (index == 0 && !stores.empty()) {
       *inventory.mutable_repair_spans() =
           compress_spans(join_retained_spans(stores.front()->list_repair_spans(ticks), retention));
@@ -128,6 +134,7 @@ void RecordStores::list_spans(const wire::InventoryRequest& request, wire::Inven
     if (request.has_ancestor_tick_count()) tick_count = std::min(tick_count, request.ancestor_tick_count());
   }
   *inventory.mutable_spans() = compress_spans(spans);
+  if (has_retired_directories) *inventory.mutable_own_spans() = compress_spans(own_spans);
 }
 
 wire::Spans RecordStores::list_tick_records(const Lineage& lineage, const wire::StoredTick& tick) {
@@ -175,14 +182,18 @@ wire::Inventory RecordStores::build_inventory(const wire::InventoryRequest& requ
   }
   if (request.history_run() == 0) return inventory;
   BatchSet keys;
+  std::optional<BatchSet> own_keys;
   for (const auto& store : get_run_stores(request.history_run())) {
     keys += store->list_history_batches(request.history_tag());
+    if (!own_keys) own_keys = keys;
     for (const Bytes& batch :
          store->read_history_batches(parse_batch_set(request.history_keys()), request.history_tag()))
       inventory.add_history_batches(batch.data(), batch.size());
   }
   inventory.set_history_checksum(sum_checksums(inventory.history_batches()));
   *inventory.mutable_history_keys() = encode_batch_set(keys);
+  if (own_keys && *own_keys != keys)
+    *inventory.mutable_retired_history_keys() = encode_batch_set(keys - *own_keys);
   return inventory;
 }
 
