@@ -61,7 +61,7 @@ any ID, are two clusters; the log names the step that merges them.
 ## Copies of etcd's directories
 
 `etcd-membership.md` rejected a marker with the directory's creation time, because a cluster that moves to another file system would have no member left that may vote. That objection
-is gone: copies of one store bootstrap an empty successor, whose token derives from the old store's ID. It gets a quorum exactly if a majority are copies, which is when the old store can have none.
+is gone: copies of one store bootstrap an empty successor, whose token derives from the old store's ID (and, since [J6](bugs/J6-restores-lose-etcd-quorum.md), from a random value). It gets a quorum exactly if a majority are copies, which is when the old store can have none.
 A disk snapshot keeps the creation time, and counts as intact; the monitor still replaces a member that diverges or stalls.
 
 | Option for the old values at `--recover` | Outcome |

@@ -32,6 +32,16 @@ fs::path get_join_path(const fs::path& data_directory) {
   return data_directory / "throng-join-pending";
 }
 
+fs::path get_successor_path(const fs::path& data_directory) {
+  return data_directory / "throng-successor";
+}
+
+/// Durably replaces the file, or removes it if `text` is absent.
+void set_marker_file(const fs::path& path, const std::optional<std::string>& text) {
+  if (text) return get_system_file_system().replace_file(path, view_as_bytes(*text));
+  if (fs::remove(path)) get_system_file_system().sync_file(path.parent_path());
+}
+
 /// No tool that copies files preserves it.
 int64_t read_creation_time_ns(const fs::path& data_directory) {
   return read_file_times(data_directory / "member").first.count();
@@ -101,6 +111,7 @@ void move_etcd_data_aside(const fs::path& data_directory) {
 }
 
 void archive_etcd_data(const fs::path& data_directory) {
+  set_etcd_successor_token(data_directory, std::nullopt);
   for (int number = 1;; ++number) {
     const fs::path target = data_directory / fmt::format("member.before-recovery-{}", number);
     if (!fs::exists(target)) return rename_member_directory(data_directory, target);
@@ -117,12 +128,24 @@ bool is_etcd_data_marked_rejected(const fs::path& data_directory) {
 }
 
 void set_etcd_join_pending(const fs::path& data_directory, bool is_pending) {
-  if (is_pending) return get_system_file_system().replace_file(get_join_path(data_directory), {});
-  if (fs::remove(get_join_path(data_directory))) get_system_file_system().sync_file(data_directory);
+  set_marker_file(get_join_path(data_directory), is_pending ? std::optional<std::string>("") : std::nullopt);
 }
 
 bool is_etcd_join_pending(const fs::path& data_directory) {
   return fs::exists(get_join_path(data_directory));
+}
+
+void set_etcd_successor_token(const fs::path& data_directory, const std::optional<std::string>& token) {
+  set_marker_file(get_successor_path(data_directory), token);
+}
+
+std::optional<std::string> read_etcd_successor_token(const fs::path& data_directory) {
+  if (!fs::exists(get_successor_path(data_directory))) return std::nullopt;
+  return std::string(view_as_text(get_system_file_system().read_file(get_successor_path(data_directory))));
+}
+
+void remove_etcd_data(const fs::path& data_directory) {
+  for (const char* name : {"wal", "wal.tmp", "snap"}) fs::remove_all(data_directory / "member" / name);
 }
 
 std::pair<std::chrono::nanoseconds, std::chrono::nanoseconds> read_file_times(const fs::path& path) {

@@ -47,6 +47,14 @@ bool is_etcd_data_marked_rejected(const std::filesystem::path& data_directory);
 void set_etcd_join_pending(const std::filesystem::path& data_directory, bool is_pending);
 bool is_etcd_join_pending(const std::filesystem::path& data_directory);
 
+/// Durably records the token of the store that the member is forming in place of copied data, or its end.
+void set_etcd_successor_token(const std::filesystem::path& data_directory,
+                              const std::optional<std::string>& token);
+std::optional<std::string> read_etcd_successor_token(const std::filesystem::path& data_directory);
+
+/// Removes etcd's files, without touching `member.replaced`.
+void remove_etcd_data(const std::filesystem::path& data_directory);
+
 /// The times of a file's creation and last modification. The first is zero if the file system lacks it.
 std::pair<std::chrono::nanoseconds, std::chrono::nanoseconds> read_file_times(
     const std::filesystem::path& path);

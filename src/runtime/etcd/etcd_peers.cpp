@@ -34,6 +34,16 @@ const json* find_member(const json& members, const std::string& peer_url) {
   return member == members.end() ? nullptr : &*member;
 }
 
+/// The entry of `peer_url` in `view`; null if any of `views` has seen it start in that store.
+const json* find_unstarted_member(const EtcdMemberView& view, const std::vector<EtcdMemberView>& views,
+                                  const std::string& peer_url) {
+  const auto has_seen_start = [&](const EtcdMemberView& other) {
+    const json* const member = find_member(other.members, peer_url);
+    return other.store_id == view.store_id && member != nullptr && member->contains("clientURLs");
+  };
+  return std::ranges::any_of(views, has_seen_start) ? nullptr : find_member(view.members, peer_url);
+}
+
 }  // namespace
 
 bool is_etcd_peer_running(const EtcdMemberConfig& config, const std::string& peer_url) {
@@ -98,12 +108,8 @@ std::optional<InitialCluster> EtcdPeers::find_unused_registration(
   const std::string own_url = get_advertised_urls(config_, config_.index).peer;
   const std::vector<EtcdMemberView> views = list_running_members();
   for (const EtcdMemberView& view : views) {
-    const auto has_seen_start = [&](const EtcdMemberView& other) {
-      const json* const own = find_member(other.members, own_url);
-      return other.store_id == view.store_id && own != nullptr && own->contains("clientURLs");
-    };
-    const json* const own = find_member(view.members, own_url);
-    if (own == nullptr || std::ranges::any_of(views, has_seen_start)) continue;
+    const json* const own = find_unstarted_member(view, views, own_url);
+    if (own == nullptr) continue;
     // Only the members of a bootstrap have a name before their first start.
     if (own->contains("name") && bootstrap_token)
       return InitialCluster{make_initial_cluster(view.members).members, bootstrap_token};
@@ -113,6 +119,23 @@ std::optional<InitialCluster> EtcdPeers::find_unused_registration(
       return make_initial_cluster(view.members);
   }
   return std::nullopt;
+}
+
+std::optional<std::string> EtcdPeers::find_published_token(const std::string& prefix) const {
+  const std::string own_url = get_advertised_urls(config_, config_.index).peer;
+  const std::vector<EtcdMemberView> views = list_running_members();
+  std::optional<std::string> least_token;
+  for (const EtcdMemberView& view : views) {
+    const json* const own = find_unstarted_member(view, views, own_url);
+    const std::string name = own != nullptr ? own->value("name", "") : "";
+    const size_t offset = name.find(prefix);
+    if (offset == std::string::npos) continue;
+    std::string token = name.substr(offset);
+    const size_t running_count = std::ranges::count(views, view.store_id, &EtcdMemberView::store_id);
+    if (2 * running_count > view.members.size()) return token;
+    least_token = std::min(least_token.value_or(token), token);
+  }
+  return least_token;
 }
 
 std::optional<InitialCluster> EtcdPeers::replace_member(const EtcdMemberView& member) {

@@ -50,6 +50,10 @@ class EtcdPeers {
   /// nothing. The registration of a bootstrap counts only with `bootstrap_token`.
   std::optional<InitialCluster> find_unused_registration(const std::optional<std::string>& bootstrap_token);
 
+  /// A published token that starts with `prefix`, of a store in which this member has never started: that of
+  /// a store with most members running, or else the least.
+  std::optional<std::string> find_published_token(const std::string& prefix) const;
+
   /// Removes this member's ID from the store of `member`, moves its data aside and registers a new ID. Empty
   /// when a request fails. Throws InputError when the options do not describe this member and cluster.
   std::optional<InitialCluster> replace_member(const EtcdMemberView& member);

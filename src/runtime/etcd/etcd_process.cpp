@@ -76,14 +76,16 @@ void initialize_etcd_directory(const EtcdMemberConfig& config, const InitialClus
 }
 
 CommandLine make_etcd_command(const EtcdMemberConfig& config, const InitialCluster& cluster) {
+  const std::string name_suffix = cluster.is_token_published ? "-" + cluster.token.value() : "";
   std::vector<std::string> members;
   for (const size_t index : cluster.members)
-    members.push_back(fmt::format("etcd-{}={}", index, get_advertised_urls(config, index).peer));
+    members.push_back(
+        fmt::format("etcd-{}{}={}", index, name_suffix, get_advertised_urls(config, index).peer));
   const EtcdUrls listen_urls = get_listen_urls(config);
   const EtcdUrls advertised_urls = get_advertised_urls(config, config.index);
   // A sole member elects itself after one election timeout, and can never lose that election.
   const int heartbeat_ms = config.member_urls.size() == 1 ? 5 : 50;
-  CommandLine command = {"etcd", fmt::format("--name=etcd-{}", config.index),
+  CommandLine command = {"etcd", fmt::format("--name=etcd-{}{}", config.index, name_suffix),
                          "--data-dir=" + fs::absolute(config.data_directory).string(),
                          "--listen-client-urls=" + listen_urls.client,
                          "--listen-peer-urls=" + listen_urls.peer,

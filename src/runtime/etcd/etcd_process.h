@@ -14,6 +14,8 @@ struct InitialCluster {
   std::vector<size_t> members;
   /// With the members' URLs, it determines the IDs of a new store. Absent to join an existing one.
   std::optional<std::string> token;
+  /// Whether the members' names end with `token`, so that those which start later can read it.
+  bool is_token_published = false;
 };
 
 /// A new store with a random token, whose only member is that of `config`.

@@ -226,5 +226,98 @@ TEST_P(EtcdBackupTest, AMajorityOfCopiesFormsAnEmptyStoreThatTheRestJoins) {
 
 INSTANTIATE_TEST_SUITE_P(Copies, EtcdBackupTest, testing::Values(2, 3));
 
+class EtcdRestoreTest : public EtcdTest {
+ protected:
+  void SetUp() override {
+    EtcdTest::SetUp();
+    kill_all_members();
+    for (size_t index = 0; index < kMemberCount; ++index) {
+      fs::create_directory(get_data_directory(kMemberCount + index));
+      fs::rename(get_data_directory(index) / "member", get_data_directory(kMemberCount + index) / "member");
+      restore_backup(index);
+    }
+  }
+
+  void restore_backup(size_t index) const {
+    fs::remove_all(get_data_directory(index));
+    fs::copy(get_data_directory(kMemberCount + index), get_data_directory(index),
+             fs::copy_options::recursive);
+  }
+
+  /// Kills the member once it has moved its copy aside, and removes any log that it has written since.
+  void interrupt_start(const EtcdMemberConfig& config) {
+    start_member(config);
+    ASSERT_TRUE(wait_until([&] { return fs::exists(config.data_directory / "member.replaced"); }, kTimeout));
+    kill_member(config.index);
+    // The member's etcd ends after it.
+    ASSERT_TRUE(wait_until([&] { return !EtcdPeers(config).fetch_view(config.index); }, kTimeout));
+    std::error_code error;
+    fs::remove_all(config.data_directory / "member", error);
+  }
+
+  std::string get_store_id(size_t index) const {
+    const EtcdMemberConfig config = make_config(index);
+    std::optional<EtcdMemberView> view;
+    wait_until([&] { return (view = EtcdPeers(config).fetch_view(index)) && !view->members.empty(); },
+               kTimeout);
+    return view.value().store_id;
+  }
+};
+
+TEST_F(EtcdRestoreTest, CopiesThatWereKilledWithoutALogFormAStore) {
+  for (size_t index = 0; index < kMemberCount; ++index) interrupt_start(make_config(index));
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  ASSERT_NO_FATAL_FAILURE(wait_for_one_store());
+  for (size_t index = 0; index < kMemberCount; ++index)
+    EXPECT_TRUE(fs::exists(get_data_directory(index) / "member.replaced/wal"));
+}
+
+TEST_F(EtcdRestoreTest, CopiesThatHaveStartedAloneFormOneStore) {
+  for (const size_t index : {0, 1}) {
+    start_member(index);
+    get_store_id(index);
+    kill_member(index);
+  }
+  for (const size_t index : {1, 0}) start_member(index);
+  EXPECT_TRUE(write_value(std::nullopt, "new"));
+}
+
+TEST_F(EtcdRestoreTest, ASecondRestoreOfAMajorityFormsAnotherStore) {
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index);
+  ASSERT_NO_FATAL_FAILURE(wait_for_one_store());
+  ASSERT_TRUE(write_value(std::nullopt, "first"));
+  const std::string first_store_id = get_store_id(2);
+  kill_all_members();
+  start_member(2);
+  get_store_id(2);
+  for (const size_t index : {0, 1}) {
+    restore_backup(index);
+    start_member(index);
+  }
+  ASSERT_NO_FATAL_FAILURE(wait_for_one_store());
+  EXPECT_NE(get_store_id(2), first_store_id);
+  expect_value_on_all_members(std::nullopt);
+}
+
+TEST_F(EtcdRestoreTest, TheCopyOfASoleMemberStartsAfterAnInterruption) {
+  EtcdMemberConfig config = make_config(0);
+  config.member_urls.resize(1);
+  ASSERT_TRUE(has_process_succeeded(fork_process([&] { recover_etcd_member(config); })));
+  fs::remove_all(get_data_directory(kMemberCount) / "member");
+  fs::rename(get_data_directory(0) / "member", get_data_directory(kMemberCount) / "member");
+  restore_backup(0);
+  // A wrapper of etcd ends the start where a kill could.
+  const fs::path wrapper = get_data_directory(kMemberCount) / "etcd";
+  std::ofstream(wrapper) << "#!/bin/sh\nexit 1\n";
+  fs::permissions(wrapper, fs::perms::owner_all);
+  ASSERT_FALSE(has_process_succeeded(fork_process([&] {
+    ::setenv("PATH", wrapper.parent_path().c_str(), 1);
+    execute_etcd_member(config);
+  })));
+  ASSERT_TRUE(fs::exists(get_data_directory(0) / "member.replaced"));
+  start_member(config);
+  EXPECT_EQ(get_value(0).first, Outcome::kSucceeded);
+}
+
 }  // namespace
 }  // namespace throng
