@@ -52,6 +52,11 @@ void set_etcd_successor_token(const std::filesystem::path& data_directory,
                               const std::optional<std::string>& token);
 std::optional<std::string> read_etcd_successor_token(const std::filesystem::path& data_directory);
 
+/// The values that a recovery imports. The file stays until the member's next start, for a repeated recovery.
+inline std::filesystem::path get_etcd_import_path(const std::filesystem::path& data_directory) {
+  return data_directory / "throng-import.json";
+}
+
 /// Removes etcd's files, without touching `member.replaced`.
 void remove_etcd_data(const std::filesystem::path& data_directory);
 

@@ -28,9 +28,9 @@ void check_no_member_runs(const EtcdMemberConfig& config, const std::optional<Et
   }
 }
 
-/// The values in the data of an earlier release, read from a copy. The first release stored the definitions
-/// of its runs nowhere else.
-EtcdValues read_earlier_release_values(const EtcdMemberConfig& config) {
+/// Saves the values in the data of an earlier release, read from a copy, at get_etcd_import_path. The first
+/// release stored the definitions of its runs nowhere else.
+void save_earlier_release_values(const EtcdMemberConfig& config) {
   const fs::path socket_directory =
       fmt::format("/tmp/throng-{}/import-{}", ::geteuid(), format_run_id(generate_run_id()));
   const EtcdMemberConfig copy{.member_urls = {fmt::format("unix://{}/etcd:0", socket_directory.string())},
@@ -52,8 +52,16 @@ EtcdValues read_earlier_release_values(const EtcdMemberConfig& config) {
     throw Error("etcd did not start from {}; if its data is damaged, move that directory away and repeat",
                 (config.data_directory / "member").string());
   }
+  get_system_file_system().replace_file(get_etcd_import_path(config.data_directory),
+                                        view_as_bytes(scan->dump()));
+}
+
+EtcdValues read_saved_values(const fs::path& path) {
+  if (!fs::exists(path)) return {};
+  const auto scan = nlohmann::json::parse(get_system_file_system().read_file(path), nullptr, false);
+  if (scan.is_discarded()) throw CorruptDataError("{} is damaged; remove it and repeat", path.string());
   EtcdValues values;
-  for (const auto& [key, stored] : parse_values(*scan)) {
+  for (const auto& [key, stored] : parse_values(scan)) {
     if (stored.value && stored.integrity != EtcdValue::Integrity::kDamaged) values[key] = *stored.value;
   }
   return values;
@@ -67,8 +75,8 @@ void recover_etcd_member(const EtcdMemberConfig& config) {
   check_etcd_options(config);
   const std::optional<EtcdDescriptor> descriptor = read_etcd_descriptor(config.data_directory);
   check_no_member_runs(config, descriptor);
-  EtcdValues values;
-  if (has_etcd_data(config.data_directory) && !descriptor) values = read_earlier_release_values(config);
+  if (has_etcd_data(config.data_directory) && !descriptor) save_earlier_release_values(config);
+  EtcdValues values = read_saved_values(get_etcd_import_path(config.data_directory));
   archive_etcd_data(config.data_directory);
   const InitialCluster cluster = make_sole_member_cluster(config);
   initialize_etcd_directory(config, cluster);

@@ -43,6 +43,23 @@ TEST_F(EtcdTest, RecoveryImportsTheValuesOfAnEarlierRelease) {
   expect_value_on_all_members("seed 4242");
 }
 
+TEST_F(EtcdTest, ARepeatedRecoveryImportsTheSameValuesUntilTheMemberStarts) {
+  ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
+  wait_for_database(0);
+  kill_all_members();
+  remove_descriptor(0);
+  ASSERT_TRUE(recover_member(0));
+  // As if the recovery had been killed after it archived the data.
+  fs::remove_all(get_data_directory(0) / "member");
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(recover_member(0));
+  start_member(0);
+  EXPECT_EQ(get_value(0).second, "seed 4242");
+  kill_member(0);
+  ASSERT_TRUE(recover_member(0));
+  start_member(0);
+  EXPECT_EQ(get_value(0), std::pair(Outcome::kSucceeded, Value()));
+}
+
 TEST_F(EtcdTest, RecoveryImportsNoDamagedValue) {
   ASSERT_TRUE(write_value(std::nullopt, "seed 4242"));
   wait_for_database(0);
