@@ -204,6 +204,29 @@ def test_certificates_of_an_intermediate_authority(
         assert reference_digests.startswith(submit_short_run(url, scenario))
 
 
+def test_an_issued_certificate_has_the_chain_of_its_issuer(
+    tmp_path, scenario, reference_digests, monkeypatch
+):
+    issue_certificate(tmp_path, "root", None, [])
+    issue_certificate(tmp_path, "intermediate", "root", [])
+    issue_certificate(tmp_path, "issuer", "intermediate", ["extendedKeyUsage=clientAuth"])
+    credentials = tmp_path / "credentials"
+    run_throng("credentials", "--output", credentials, "--names", "example.org")
+    sources = {
+        "client/certificate.pem": ["issuer.pem", "intermediate.pem", "issuer.key"],
+        "client/key.pem": ["issuer.key"],
+        "member/client-authority.pem": ["credentials/member/certificate.pem", "root.pem"],
+    }
+    for name, parts in sources.items():
+        (credentials / name).write_text("".join((tmp_path / part).read_text() for part in parts))
+    run_throng("credentials", "--issuer", credentials / "client", "--user", "a", "--output", tmp_path / "a")
+    assert "PRIVATE KEY" not in (tmp_path / "a/certificate.pem").read_text()
+    monkeypatch.setenv("THRONG_CREDENTIALS", str(tmp_path / "a"))
+    with contextlib.ExitStack() as stack:
+        url, _ = start_secure_cluster(stack, tmp_path, credentials / "member")
+        assert reference_digests.startswith(submit_short_run(url, scenario))
+
+
 def test_ipv6_literal_with_letters(tmp_path, scenario, reference_digests, monkeypatch):
     if not socket.has_dualstack_ipv6():
         pytest.skip("this machine has no IPv6")

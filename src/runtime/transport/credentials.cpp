@@ -44,6 +44,22 @@ std::string encode_pem(const Writer& write) {
   return {text, size};
 }
 
+std::string encode_certificate(const X509* certificate) {
+  return encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate); });
+}
+
+/// The certificate of `context` and those above it. Their file is not copied, because it may hold the key
+/// too.
+std::string encode_certificate_chain(SSL_CTX* context) {
+  std::string text = encode_certificate(SSL_CTX_get0_certificate(context));
+  STACK_OF(X509)* chain = nullptr;
+  check_openssl(SSL_CTX_get0_chain_certs(context, static_cast<void*>(&chain)) == 1,
+                "read a certificate chain");
+  for (int index = 0; index < sk_X509_num(chain); ++index)
+    text += encode_certificate(sk_X509_value(chain, index));
+  return text;
+}
+
 void add_extension(X509* certificate, int nid, const std::string& value) {
   X509V3_CTX context{};
   X509V3_set_ctx(&context, certificate, certificate, nullptr, nullptr, 0);
@@ -90,8 +106,7 @@ struct UnsignedIdentity {
   Identity sign_certificate(const X509* issuer, EVP_PKEY* issuer_key) const {
     X509_set_issuer_name(certificate.get(), X509_get_subject_name(issuer));
     check_openssl(X509_sign(certificate.get(), issuer_key, EVP_sha256()) > 0, "sign a certificate");
-    return {encode_pem([&](BIO* output) { return PEM_write_bio_X509(output, certificate.get()); }),
-            encode_pem([&](BIO* output) {
+    return {encode_certificate(certificate.get()), encode_pem([&](BIO* output) {
               return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
             })};
   }
@@ -210,11 +225,13 @@ void issue_credentials(const std::filesystem::path& directory, const std::filesy
   add_extension(user.certificate.get(), NID_basic_constraints, "critical,CA:FALSE");
   add_extension(user.certificate.get(), NID_key_usage, "critical,digitalSignature");
   add_extension(user.certificate.get(), NID_ext_key_usage, "clientAuth");
+  Identity issued = user.sign_certificate(issuer_certificate, SSL_CTX_get0_privatekey(context.get()));
+  // The coordinators may trust only an authority above the issuer.
+  issued.certificate += encode_certificate_chain(context.get());
   const DeferredSignals signals;
   std::filesystem::create_directories(directory);
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
-  write_identity(directory, user.sign_certificate(issuer_certificate, SSL_CTX_get0_privatekey(context.get())),
-                 read_text_file(issuer->member_authority));
+  write_identity(directory, issued, read_text_file(issuer->member_authority));
 }
 
 ClientIdentity get_client_identity(const X509* certificate) {
