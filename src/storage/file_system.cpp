@@ -183,9 +183,15 @@ class SystemFileSystem final : public FileSystem {
 
 }  // namespace
 
+bool is_transient_error(const std::exception& error) {
+  constexpr std::array kTransientCodes = {EMFILE, ENFILE, ENOMEM, ENOBUFS, EAGAIN, EINTR};
+  const auto* const system_error = dynamic_cast<const std::system_error*>(&error);
+  return system_error != nullptr && std::ranges::count(kTransientCodes, system_error->code().value()) != 0;
+}
+
 bool is_disk_failure(const std::system_error& error) {
-  constexpr std::array kOtherCodes = {ENOSPC, EDQUOT, EFBIG, ENOENT, EEXIST, EMFILE, ENFILE, ENOMEM, EINTR};
-  return std::ranges::count(kOtherCodes, error.code().value()) == 0;
+  constexpr std::array kOtherCodes = {ENOSPC, EDQUOT, EFBIG, ENOENT, EEXIST};
+  return !is_transient_error(error) && std::ranges::count(kOtherCodes, error.code().value()) == 0;
 }
 
 bool FileSystem::has_readable_file(const fs::path& path, uint64_t min_size) {

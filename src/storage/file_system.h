@@ -68,6 +68,9 @@ class FileSystem {
   bool has_readable_file(const std::filesystem::path& path, uint64_t min_size);
 };
 
+/// Whether `error` is a shortage or an interruption of the process, which says nothing about a file.
+bool is_transient_error(const std::exception& error);
+
 /// Whether `error` shows that a disk is broken or read-only, as opposed to full, or that a file is missing.
 bool is_disk_failure(const std::system_error& error);
 

@@ -91,6 +91,10 @@ bool FrameLog::has_readable_frame(uint32_t segment, uint64_t first_offset) {
 std::unique_lock<std::mutex> FrameLog::lock_index() {
   std::unique_lock lock(mutex_);
   if (is_indexed_) return lock;
+  // An earlier attempt may have thrown.
+  extents_.clear();
+  segment_sizes_.clear();
+  unreadable_segments_.clear();
   for (const std::string& file_name : file_system_.list_directory(directory_)) {
     if (!file_name.starts_with(name_ + "-")) continue;
     uint32_t segment = 0;
@@ -104,6 +108,7 @@ std::unique_lock<std::mutex> FrameLog::lock_index() {
                      segment_sizes_[segment] = location.offset + location.prefix.get_frame_size();
                    });
     } catch (const std::system_error& error) {
+      if (is_transient_error(error)) throw;
       spdlog::warn("ignoring the rest of a segment: {}", error.what());
       unreadable_segments_.insert(segment);
     }
@@ -358,16 +363,21 @@ std::vector<FrameLog::Location> FrameLog::locate_frames(const Extent& extent, Ti
 std::vector<Frame> FrameLog::read_frames(Generation generation, Tick tick, const RecordFilter& filter,
                                          OpenSegment& segment) {
   std::vector<Extent> extents;
+  uint64_t removal_count = 0;
   {
     const auto lock = lock_index();
+    removal_count = removal_count_;
     std::ranges::copy_if(
         find_extents(generation, tick), std::back_inserter(extents),
         [&](const Extent& extent) { return extent.first_tick <= tick && tick <= extent.last_tick; });
   }
+  bool has_error = false;
   const auto ignore_errors = [&](const auto& read) {
     try {
       read();
     } catch (const std::runtime_error& error) {
+      if (is_transient_error(error)) throw;
+      has_error = true;
       spdlog::debug("ignoring a frame of tick {} in {}: {}", tick, directory_.string(), error.what());
     }
   };
@@ -383,6 +393,8 @@ std::vector<Frame> FrameLog::read_frames(Generation generation, Tick tick, const
       ignore_errors(
           [&] { frames.push_back(read_frame(*segment.file, location.offset, location.prefix, filter)); });
   }
+  // The records of a segment that was dropped meanwhile may have moved to a new one.
+  if (has_error && removal_count != removal_count_) return read_frames(generation, tick, filter, segment);
   std::erase_if(frames, [](const Frame& frame) { return frame.records.empty(); });
   return frames;
 }

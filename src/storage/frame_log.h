@@ -80,7 +80,8 @@ class FrameLog {
   /// Changes whenever frames may have been dropped from the index.
   uint64_t get_removal_count() const { return removal_count_; }
 
-  /// The records that satisfy `filter` and verify; frames without such records are omitted.
+  /// The records that satisfy `filter` and verify; frames without such records are omitted. Like every method
+  /// that reads, it throws an error for which is_transient_error holds. `filter` may see a record twice.
   std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter,
                                  OpenSegment& segment);
 

@@ -98,6 +98,7 @@ std::set<uint64_t> SegmentStore::read_own_whole_records(Generation generation, T
     }
   }
   std::erase_if(whole_regions, [&](uint64_t region) { return kinds[region].first != kinds[region].second; });
+  for (const uint64_t region : whole_regions) spans_->restore_record({generation, tick, region});
   for (Frame& frame : frames) {
     std::erase_if(frame.records,
                   [&](const Record& record) { return !whole_regions.contains(record.header.region); });
@@ -123,6 +124,12 @@ std::vector<Frame> SegmentStore::take_whole_records(Generation generation, Tick 
 void SegmentStore::mark_unreadable(const RecordId& id) const {
   spans_->remove_record(id);
   refill_store_->spans_->remove_record(id);
+}
+
+std::vector<RecordId> SegmentStore::list_unreadable_records() const {
+  std::vector<RecordId> ids = spans_->list_removed_records();
+  std::ranges::copy(refill_store_->spans_->list_removed_records(), std::back_inserter(ids));
+  return ids;
 }
 
 std::vector<std::vector<Frame>> SegmentStore::read_chains(Generation generation, Tick tick,

@@ -92,6 +92,9 @@ class SegmentStore {
   /// Makes list_spans omit `id`, so that repair replaces it; for a region with any unreadable record at a
   /// tick.
   void mark_unreadable(const RecordId& id) const;
+  /// The records that reads have found unreadable. list_spans includes one again once take_whole_records has
+  /// returned it.
+  std::vector<RecordId> list_unreadable_records() const;
 
   /// The non-history frames of a generation and tick, with only the records that satisfy `filter`.
   std::vector<Frame> read_frames(Generation generation, Tick tick, const RecordFilter& filter) const;

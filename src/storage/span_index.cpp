@@ -60,6 +60,16 @@ void SpanIndex::remove_record(const RecordId& id) {
   unreadable_records_.insert(id);
 }
 
+void SpanIndex::restore_record(const RecordId& id) {
+  const std::lock_guard lock(mutex_);
+  if (unreadable_records_.erase(id) > 0) intervals_.reset();
+}
+
+std::vector<RecordId> SpanIndex::list_removed_records() {
+  const std::lock_guard lock(mutex_);
+  return {unreadable_records_.begin(), unreadable_records_.end()};
+}
+
 void SpanIndex::scan_logs(std::span<FrameLog* const> logs, const TickRange& ticks) {
   OpenSegment segment;
   for (FrameLog* log : logs) {

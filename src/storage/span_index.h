@@ -30,6 +30,9 @@ class SpanIndex {
  public:
   void add_record(Generation generation, Tick tick, const RecordHeader& header);
   void remove_record(const RecordId& id);
+  /// Undoes remove_record, for a record that has verified since.
+  void restore_record(const RecordId& id);
+  std::vector<RecordId> list_removed_records();
   /// The spans that have a tick of `ticks`; they may lack their other ticks. It may read all of `logs`, and
   /// meanwhile does not block the other methods. For less than half of the stored ticks, it reads only those
   /// and their chains, and waits for no other call.

@@ -31,6 +31,7 @@ void read_message_file(FileSystem& file_system, const std::filesystem::path& pat
     const auto checksum = reader.read_value<uint64_t>();
     if (checksum == compute_checksum(reader.get_remaining())) parse(reader.get_remaining());
   } catch (const std::runtime_error& error) {
+    if (is_transient_error(error)) throw;
     spdlog::debug("ignoring {}: {}", path.string(), error.what());
   }
 }

@@ -11,7 +11,7 @@ namespace throng {
 Bytes encode_message_file(const google::protobuf::MessageLite& message);
 
 /// Passes the serialized message to `parse`, unless the file is missing or damaged. A CorruptDataError of
-/// `parse` counts as damage.
+/// `parse` counts as damage. Throws an error for which is_transient_error holds.
 void read_message_file(FileSystem& file_system, const std::filesystem::path& path,
                        const std::function<void(ByteSpan)>& parse);
 

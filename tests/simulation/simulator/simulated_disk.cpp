@@ -108,6 +108,7 @@ void SimulatedDisk::sync_file(const std::filesystem::path& path) {
 
 std::unique_ptr<ReadFile> SimulatedDisk::open_file(const std::filesystem::path& path) {
   check_readable(path);
+  if (open_listener) open_listener(path);
   if (has_open_errors) throw_disk_error(std::errc::io_error, path);
   return std::make_unique<Reader>(get_file(path));
 }

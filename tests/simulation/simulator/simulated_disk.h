@@ -65,6 +65,8 @@ class SimulatedDisk final : public FileSystem {
   bool has_read_errors = false;
   /// Files can be listed, but not opened.
   bool has_open_errors = false;
+  /// If present, it is called before a file is opened, and may throw.
+  std::function<void(const std::string&)> open_listener;
   /// The process is about to die, so that a sync does not happen.
   bool drops_syncs = false;
   /// Receives the appended bytes that each sync makes durable.

@@ -57,8 +57,13 @@ void LifecycleFile::add_node_list(const wire::NodeList& update) {
 
 void LifecycleFile::write_changes() {
   if (has_durable_file_) {
-    has_durable_file_ = false;
-    read_message_file(file_system_, path_, [this](ByteSpan) { has_durable_file_ = true; });
+    try {
+      bool is_intact = false;
+      read_message_file(file_system_, path_, [&](ByteSpan) { is_intact = true; });
+      has_durable_file_ = is_intact;
+    } catch (const std::system_error& error) {
+      spdlog::debug("cannot verify {} yet: {}", path_.string(), error.what());
+    }
     has_unwritten_changes_ |= !has_durable_file_;
   }
   if (!has_durable_file_) referenced_forks_.clear();

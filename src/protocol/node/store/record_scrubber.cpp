@@ -90,7 +90,11 @@ struct RecordScrubber::Scrub {
   /// Returns whether this was the store's last chunk.
   bool verify_store(const SegmentStore& store) {
     if (sweep.is_finished() && history_keys.empty()) {
-      sweep = SpanSweep(store.list_spans());
+      std::vector<RecordSpan> spans = store.list_spans();
+      // A disk's error may have passed.
+      for (const RecordId& id : store.list_unreadable_records())
+        spans.push_back({id.generation, id.region, id.tick, id.tick});
+      sweep = SpanSweep(std::move(spans));
       history_keys = store.list_history_batches(history_tag);
     }
     uint64_t size = 0;

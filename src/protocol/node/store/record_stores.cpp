@@ -53,6 +53,7 @@ bool RecordStores::sync_segments(const std::filesystem::path& directory) {
       file_system_.sync_file(directory / name);
       file_system_.evict_cached_pages(directory / name);
     } catch (const std::system_error& error) {
+      if (is_transient_error(error)) throw;
       if (!record_error(error)) spdlog::warn("{}", error.what());
     }
   }

@@ -1,0 +1,20 @@
+# A moment without file descriptors marked intact records as lost
+
+- **Found by:** the second review tester (a model), with `prlimit` on both holders for 0.06 s.
+- **How it showed:** After three reads had failed, 145 records counted as missing although they read correctly. Both nodes were then `drained` without copying them, and the ticks were lost.
+- **Cause:** `FrameLog::read_frames` took every error for damage. The store then removed the record from its spans until the process ended, and with it the deltas that depend on it.
+- **Fix:** `is_transient_error` names the errors that say nothing about a file (EMFILE, ENFILE, ENOMEM, ENOBUFS, EAGAIN, EINTR). They fail the operation, and change no index.
+- **The same mistake elsewhere:**
+
+  | Where | Effect |
+  | --- | --- |
+  | Indexing a segment | The inventory omitted the segment until the next disk check |
+  | Syncing the segments of a killed process | Frames that were only in the page cache counted as copies |
+  | `read_message_file` | A manifest, the tombstones or the node's identity seemed absent, and the tombstones could be overwritten |
+  | A read during the removal of surplus copies | The old segment was gone, so a record that had moved was marked as lost. The read now starts again |
+  | EIO that passes | It still counts as damage, because nothing tells it from a bad sector. A scrub now reads the marked records too, and lists those that verify |
+
+- **Rejected:** Reading the marked records again for each inventory. A bad sector can take seconds, and would delay every audit.
+- **Cost:** A scrub reads the damaged records again. No format or message has changed.
+- **Remains:** If both holders of a record return EIO for a moment, it counts as lost until their next scrub or restart, and a drain meanwhile does not copy it.
+- **Tests:** `TransientErrorTest`, `DiskFaultTest.AShortageOfDescriptorsLosesNoRecordInALaterDrain` and `DiskFaultTest.AScrubRestoresARecordWhoseReadErrorHasPassed`.
