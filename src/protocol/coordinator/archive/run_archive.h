@@ -41,6 +41,9 @@ class RunArchive {
   const std::string& get_error() const { return error_; }
   /// Whether the disks may hold commit marks beyond the entry's marked count, which loading will then raise.
   bool may_have_unreported_marks() const;
+  /// Whether the run is stored as cancelled or failed, while ticks from before that are still being
+  /// committed. With `is_recomputing`, its pending ticks replace committed ones.
+  bool is_committing_after_end(bool is_recomputing) const;
   /// Calls `callback` once the archive is loaded, which may be now.
   void call_when_loaded(std::function<void()> callback);
 

@@ -334,6 +334,12 @@ RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
   return status;
 }
 
+bool RunQueue::awaits_last_commit(RunId run) const {
+  return archives_.contains(run) &&
+         archives_.at(run)->is_committing_after_end(run_scheduler_.is_scheduled(run)) &&
+         !node_client_.get_membership().list_placement_nodes().empty();
+}
+
 void RunQueue::describe_cluster(ClusterStatus& status) const {
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
     if (!entry.is_deleted()) status.runs.push_back(describe_run(entry));
@@ -345,7 +351,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
   for (const auto& [run, archive] : archives_) {
     status.is_audit_pending |=
         archive->is_audit_pending() || (!run_scheduler_.is_admitted(run) && archive->has_unknown_batches());
-    status.is_confirmed &= !archive->may_have_unreported_marks();
+    status.is_confirmed &= !archive->may_have_unreported_marks() && !awaits_last_commit(run);
     if (archive->is_loaded()) status.under_replicated_record_count += archive->count_under_replicated_items();
   }
   // No audit covers the runs that only a successor knows.
@@ -356,7 +362,10 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
     if (sweeper_.get_registry().may_span_two_hosts(nodes))
       status.awaited_nodes.assign(nodes.begin(), nodes.end());
   }
-  for (RunStatus& run : status.runs) run.is_confirmed = status.is_confirmed;
+  for (RunStatus& run : status.runs) {
+    run.is_confirmed = status.is_confirmed &&
+                       !archives_.at(run.run)->is_committing_after_end(run_scheduler_.is_scheduled(run.run));
+  }
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     const bool is_drained = std::ranges::binary_search(status.drained_nodes, id);
     NodeStatus& node = status.nodes.emplace_back(NodeStatus{

@@ -55,6 +55,8 @@ class RunQueue {
 
  private:
   void await_holdings(RunId run, Time deadline, const Callback<>& callback);
+  /// RunArchive::is_committing_after_end, unless no commit can complete for lack of placement nodes.
+  bool awaits_last_commit(RunId run) const;
   void update_archives();
   /// Applies a cancellation that the nodes have reported. Returns whether that raised the tick counts of
   /// `entry`.
