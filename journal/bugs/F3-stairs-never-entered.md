@@ -15,3 +15,4 @@
 - **Tests.** `ProgressTest.NobodyCirclesAtStairs` and `NobodyCirclesAtFences`. Before, 16 of 120 random stations kept pedestrians for good, and 1 of 200 halls with fences.
 - **Remainder.** A neighbour can push a pedestrian past the corner of a flight just after a revision of its heading. It then walks up to 10 m along the flight before it turns back.
   In 1 of 2,400 random stations one pedestrian did so more than once.
+  `RouteKnownIssueTest.APedestrianWhoIsPushedPastTheFootOfStairsTurnsBackWithinFourMetres` shows one who walks 7.9 m.

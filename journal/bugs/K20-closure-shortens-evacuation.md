@@ -9,4 +9,4 @@
 - **Pedestrians.** In 100 layouts, no closure shortens the last person's time by 10%, and one shortens that of 95% (ratio 1.12), because no toll foresees a queue.
   Counting each walker also at its second passage made that worse: 5 and 4 layouts above 1.1, up to 1.33, and all took 6% longer. Doing so only within 4 m of
   the first passage gave 5 and 3, and 1.4%. Nothing was kept. Layout 1077 showed it until the fixes of [F1](F1-slow-walkers-oscillate.md); layout 1052 (ratio 1.13) is expected to fail in the file below.
-- **Test.** `tests/known_issues/test_route_choice.py` runs network 225 (949 s, and 855 s with one road closed), and is expected to fail.
+- **Test.** `tests/known_issues/test_route_choice.py` runs network 20 (537 s, and 463 s with one road closed), and is expected to fail. Network 225, which showed it first, now passes.

@@ -15,3 +15,4 @@
 - **Tests.** The suite `RegionPopulation` compares the counts with the nodes' decoded messages.
   `test_regions_counts_ghosts_with_the_world_and_lists_regions_without_it` runs the command.
   `RegionPopulation.GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRemoved` covers the second fix.
+  `KnownIssueTest.GhostCountsOnLanesAreExactIfANodeHasSeveralBatches` shows the remainder: 370 ghosts instead of 369 in one tick.

@@ -60,17 +60,6 @@ double measure_queue_flow(std::vector<Tick> ticks) {
   return static_cast<double>((last - first) * kTicksPerSecond) / (ticks.at(last) - ticks.at(first));
 }
 
-/// The most by which the passages of any interval exceed `flow` persons per second.
-double measure_burst(std::span<const Tick> ticks, double flow) {
-  double max_excess = 0;
-  double excess = 0;
-  for (size_t index = 1; index < ticks.size(); ++index) {
-    excess = std::max(excess + 1 - flow * (ticks[index] - ticks[index - 1]) / kTicksPerSecond, 0.0);
-    max_excess = std::max(max_excess, excess);
-  }
-  return max_excess;
-}
-
 TEST(Admission, DividedOpeningPassesItsFlowAndNoLeafExceedsItsOwn) {
   for (const uint32_t seed : list_test_seeds(16)) {
     RandomSketch sketch(seed);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -56,6 +57,17 @@ struct SketchOutcome {
     return count;
   }
 };
+
+/// The most by which the passages of any interval exceed `flow` persons per second.
+inline double measure_burst(std::span<const Tick> ticks, double flow) {
+  double max_excess = 0;
+  double excess = 0;
+  for (size_t index = 1; index < ticks.size(); ++index) {
+    excess = std::max(excess + 1 - flow * (ticks[index] - ticks[index - 1]) / kTicksPerSecond, 0.0);
+    max_excess = std::max(max_excess, excess);
+  }
+  return max_excess;
+}
 
 /// Runs `sketch`, and expects that every agent has left or is trapped within 600 s. With `is_inspected`, it
 /// also expects the invariants of each step.

@@ -173,11 +173,12 @@ TEST(KnownIssueTest, TheLinksBetweenRegionsBesideRoadsGrowLinearly) {
 /// Compares count_region_populations with the messages to each node that owns one region. Returns a line
 /// for each ghost count that differs.
 std::string describe_ghost_count_errors(const std::string& scenario, uint32_t split_threshold,
-                                        Tick tick_count) {
+                                        Tick tick_count,
+                                        const std::vector<PlannerNode>& nodes = make_planner_nodes(64)) {
   ThreadPool pool(2);
   const auto world = make_world(compile_world(parse_scenario(scenario), pool));
   const Model model(world, make_run_definition(*world));
-  ShardCluster cluster(model, pool, {{.split_threshold = split_threshold}, make_planner_nodes(64), 0, false});
+  ShardCluster cluster(model, pool, {{.split_threshold = split_threshold}, nodes, 0, false});
   ReferenceSimulation reference(model, pool);
   std::map<std::pair<NodeId, NodeId>, PeerStream> streams;
   std::vector<Entity> previous_entities;
@@ -244,6 +245,17 @@ TEST(RegionPopulation, GhostCountsIncludePedestriansNearAVehicleThatTheStepHasRe
   };
   EXPECT_EQ(describe_errors(130), "");
   EXPECT_EQ(describe_errors(20), "");
+}
+
+// A node with two threads divides its regions into several batches, and one with one thread does not.
+TEST(KnownIssueTest, GhostCountsOnLanesAreExactIfANodeHasSeveralBatches) {
+  const auto describe_errors = [](uint32_t thread_count) {
+    return describe_ghost_count_errors(make_street_grid(600, 1), 60, 151,
+                                       make_planner_nodes(14, 1, thread_count));
+  };
+  ASSERT_EQ(describe_errors(1), "");
+  const std::string errors = describe_errors(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(errors, ""), "ghosts instead of");
 }
 
 TEST(RegionPopulation, CountsGhostsOnlyAcrossNodes) {
