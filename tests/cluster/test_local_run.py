@@ -198,6 +198,18 @@ def test_run_survives_a_node_that_gets_sigterm(long_scenario, long_digests, outp
     assert any("leaving within" in path.read_text() for path in output.glob("logs/node-*.log"))
 
 
+def test_nodes_that_all_get_sigterm_do_not_wait_for_a_target(long_scenario, long_digests, output):
+    with start_run(long_scenario, "--output", output, "--nodes", 2) as run:
+        run.wait_for_digests(60)
+        for pid in run.find_children("node"):
+            os.kill(pid, signal.SIGTERM)
+        assert run.wait_for_exit() == 0, run.errors
+    assert run_throng("digest", output) == long_digests
+    logs = "".join(path.read_text() for path in output.glob("logs/node-*.log"))
+    assert logs.count("leaving within") == 2
+    assert "--drain-timeout has passed" not in logs
+
+
 def test_run_ends_when_its_directory_is_moved(long_scenario, long_digests, output):
     with start_run(long_scenario, "--output", output, rate=5) as run:
         run.wait_for_digests(5)

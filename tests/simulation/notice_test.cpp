@@ -1,5 +1,7 @@
 // A node that gets SIGTERM hands over its regions and records, and then exits.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -139,6 +141,18 @@ SIMULATION_TEST(NoticeTest, AHostWithSpaceGetsACopyFromFullDisks) {
   cluster.run_for(5s);
   give_notice(cluster, kFirstNodes);
   check_handover(cluster, kFirstNodes, 1);
+}
+
+SIMULATION_TEST(KnownIssueTest, AHostWithSpaceGetsARunningRunFromFullDisks) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
+  cluster.run_for(5s);
+  cluster.add_node("new-host");
+  cluster.run_for(10s);
+  remove_with_notice(cluster, kFirstNodes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_nodes()[0].has_exited_as_dispensable),
+                          "has_exited_as_dispensable");
 }
 
 SIMULATION_TEST(NoticeTest, NodesWaitForHostsThatRestart) {

@@ -12,16 +12,24 @@ using testing::IsEmpty;
 /// The metadata store is lost, and the holders of an unfinished run's history are down. The leader has listed
 /// the run from a manifest without ticks, and the operator has cancelled it.
 struct ClusterWithoutHistory : TestCluster {
-  ClusterWithoutHistory() : TestCluster({8, 8, 1}) {
+  /// With `has_stale_holder`, one running node has the history of the first ticks.
+  explicit ClusterWithoutHistory(bool has_stale_holder = false) : TestCluster({8, 8, 1}) {
     start_run();
+    const auto has_history = [](const Server& node) {
+      return std::ranges::any_of(
+          node.disk.files, [](const auto& file) { return file.first.find("history") != std::string::npos; });
+    };
+    Server* const stale_holder =
+        has_stale_holder ? &*std::ranges::find_if(get_nodes(), has_history) : nullptr;
+    if (stale_holder != nullptr) {
+      stop_server(*stale_holder);
+      run_until_committed(kRun, 80);
+    }
     tick_count = find_run_status(kRun)->committed_tick_count;
     forget_run(kRun);
     visit_servers(*this, [&](Server& server) { stop_server(server); });
-    for (Server& node : get_nodes()) {
-      const bool has_history = std::ranges::any_of(
-          node.disk.files, [](const auto& file) { return file.first.find("history") != std::string::npos; });
-      (has_history ? late_nodes : running_nodes).push_back(&node);
-    }
+    for (Server& node : get_nodes())
+      (has_history(node) && &node != stale_holder ? late_nodes : running_nodes).push_back(&node);
     // No run computes while the nodes are slow.
     const Duration compute_duration = std::exchange(get_system().timing.compute, 1min);
     throng::restore_metadata(*this, {}, late_nodes, 0s);
@@ -71,6 +79,68 @@ SIMULATION_TEST(UnconfirmedDrainTest, ALeavingNodeWaitsForTheHistoryOfItsRecords
   cluster.run_until("the node exits", [&] { return node.process == nullptr; });
   EXPECT_TRUE(node.has_exited_as_dispensable);
   cluster.check_remaining_disks();
+}
+
+SIMULATION_TEST(UnconfirmedDrainTest, LeavingNodesWaitForHistoryThatIsNotLoadedYet) {
+  ClusterWithoutHistory cluster(true);
+  // Only one late node keeps the later history, so the status is confirmed without it.
+  Server& last_holder = *cluster.late_nodes.back();
+  for (Server* const node : cluster.late_nodes) {
+    if (node == &last_holder) continue;
+    std::erase_if(node->disk.files,
+                  [](const auto& file) { return file.first.find("history") != std::string::npos; });
+    cluster.start_server(*node);
+  }
+  cluster.run_until("the status is confirmed", [&] { return cluster.get_status().is_confirmed; });
+  // With one host that can store, the loaded history lacks a copy, so the leader does not replace it.
+  for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
+  cluster.run_for(10s);
+  cluster.add_node("new-host");
+  cluster.start_server(last_holder);
+  cluster.run_for(10s);
+  for (Server* const node : cluster.running_nodes) cluster.give_notice(*node);
+  cluster.run_for(2min);
+  std::vector<std::pair<std::string, SimulatedDisk*>> disks;
+  for (Server& node : cluster.get_nodes()) {
+    if (!node.has_exited_as_dispensable) disks.emplace_back(node.host, &node.disk);
+  }
+  cluster.get_checker().check_disks(TestCluster::kRun, disks, 1);
+}
+
+SIMULATION_TEST(UnconfirmedDrainTest, LeavingNodesCopyAgainIfTheirTargetsGetNoticeAndThenFail) {
+  TestCluster cluster({2, 2, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  const std::vector<Server*> targets = {&cluster.add_node("target-0"), &cluster.add_node("target-1")};
+  const std::vector<Server*> late_nodes = {&cluster.add_node("late-0"), &cluster.add_node("late-1")};
+  cluster.run_for(5s);
+  // The awaited nodes may know further ticks of this run, which delays the exits.
+  constexpr RunId kSecondRun = 2;
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(kSecondRun, cluster.options));
+  cluster.run_until_answered(kSecondRun);
+  request_cancellation(cluster, kSecondRun);
+  cluster.run_for(5s);
+  restore_metadata(cluster, cluster.get_system().metadata, late_nodes);
+  for (const int node : {0, 1}) cluster.give_notice(cluster.get_nodes()[node], 5min);
+  cluster.run_for(20s);
+  ASSERT_NE(cluster.get_nodes()[0].process, nullptr);
+  for (Server* const node : targets) cluster.give_notice(*node);
+  cluster.run_for(2s);
+  for (Server* const node : targets) {
+    cluster.stop_server(*node);
+    node->disk.files.clear();
+  }
+  cluster.run_for(10s);
+  for (Server* const node : targets) cluster.start_server(*node);
+  for (Server* const node : late_nodes) cluster.start_server(*node);
+  cluster.run_until("the nodes exit",
+                    [&] { return !cluster.get_nodes()[0].process && !cluster.get_nodes()[1].process; });
+  for (const int node : {0, 1}) EXPECT_TRUE(cluster.get_nodes()[node].has_exited_as_dispensable);
+  std::vector<std::pair<std::string, SimulatedDisk*>> disks;
+  for (Server& node : cluster.get_nodes()) {
+    if (node.process) disks.emplace_back(node.host, &node.disk);
+  }
+  cluster.get_checker().check_disks(TestCluster::kRun, disks, 2);
 }
 
 SIMULATION_TEST(UnconfirmedDrainTest, TheFirstConfirmedStatusHasTheTicksOfACancelledRun) {

@@ -4,7 +4,7 @@
 
 namespace throng {
 
-void DepartureTracker::update_departures(const std::function<bool(NodeId)>& is_needed) {
+void DepartureTracker::update_departures(const RunScheduler& run_scheduler) {
   // A new leader may have heard from the leaving nodes only.
   if (environment_.get_time() < start_time_ + timing::kRegistrationTimeout) return;
   const Membership& membership = node_client_.get_membership();
@@ -23,11 +23,11 @@ void DepartureTracker::update_departures(const std::function<bool(NodeId)>& is_n
     if (node.is_released) continue;
     NodeEvidence evidence{
         .is_leaving = true,
-        .has_pending_ticks = is_needed(member->id),
+        .has_pending_ticks = run_scheduler.needs_node(member->id),
         .are_runs_listed = are_runs_listed && !sweeper_.get_registry().is_silent(member->id),
         .may_lack_ticks = run_table_.may_lack_ticks()};
     if (evidence.has_pending_ticks || has_lost_holder) node.goals.clear();
-    if (!evidence.has_pending_ticks) evidence.copies = check_goals(member->id, node.goals);
+    if (!evidence.has_pending_ticks) evidence.copies = check_goals(member->id, run_scheduler, node.goals);
     if (const std::optional<std::string_view> dependency = find_node_dependency(evidence)) {
       if (node.logged_dependencies.insert(*dependency).second)
         spdlog::info("node {} may not exit yet: {}", member->id, *dependency);
@@ -35,6 +35,7 @@ void DepartureTracker::update_departures(const std::function<bool(NodeId)>& is_n
     }
     spdlog::info("node {} may exit", member->id);
     node.is_released = true;
+    holder_sessions_.erase(member->id);
     wire::Envelope envelope;
     envelope.set_may_exit(true);
     node_client_.send_envelope(member->id, Channel::kControl, std::move(envelope), nullptr);
@@ -43,23 +44,34 @@ void DepartureTracker::update_departures(const std::function<bool(NodeId)>& is_n
 
 bool DepartureTracker::detect_lost_holder() {
   const Membership& membership = node_client_.get_membership();
-  // One that is leaving by now hands its copies over itself.
+  const auto has_copies = [](const Member& member) {
+    return member.can_serve_reads() && !member.faults.contains(FaultKind::kCrashLoop);
+  };
   const bool has_loss = std::ranges::any_of(std::exchange(holder_sessions_, {}), [&](const auto& entry) {
-    return membership.find_member(entry.first)->session != entry.second;
+    const Member& member = *membership.find_member(entry.first);
+    return member.session != entry.second || !has_copies(member);
   });
   for (const auto& [id, member] : membership.get_members()) {
-    if (member.can_serve_reads() && !member.is_leaving && !member.faults.contains(FaultKind::kCrashLoop))
+    // A leaving node has not handed its copies over until it is released.
+    const auto node = nodes_.find(id);
+    if (has_copies(member) && (node == nodes_.end() || !node->second.is_released))
       holder_sessions_[id] = member.session;
   }
   return has_loss;
 }
 
-CopyEvidence DepartureTracker::check_goals(NodeId node, std::map<RunId, RunGoal>& goals) {
+CopyEvidence DepartureTracker::check_goals(NodeId node, const RunScheduler& run_scheduler,
+                                           std::map<RunId, RunGoal>& goals) {
   const bool has_placement_nodes = !node_client_.get_membership().list_placement_nodes().empty();
   CopyEvidence evidence = CopyEvidence::kHandedOver;
   for (const auto& [run, archive] : archives_) {
-    if (archive->get_error().empty())
-      evidence = std::min(evidence, check_goal(node, *archive, has_placement_nodes, goals[run]));
+    if (!archive->get_error().empty()) continue;
+    // `throng run` restarts its nodes on the same directories, and no further host will join.
+    if (!has_placement_nodes && archive->get_source().has_spec() && archive->get_spec().has_run_directory())
+      continue;
+    evidence = std::min(evidence, check_goal(node, *archive, has_placement_nodes, goals[run]));
+    // No audit covers the ticks of batches that are not loaded. An admitted run recomputes those ticks.
+    if (archive->has_unknown_batches() && !run_scheduler.is_admitted(run)) evidence = CopyEvidence::kNone;
   }
   return evidence;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/coordinator/term/node_dependency.h"
+#include "protocol/coordinator/term/run_scheduler.h"
 #include "protocol/coordinator/term/run_sweeper.h"
 
 namespace throng {
@@ -17,9 +18,8 @@ class DepartureTracker {
         archives_(archives),
         sweeper_(sweeper) {}
 
-  /// Call it periodically, after the archives have learned of any change of the members. `is_needed` says
-  /// whether an uncommitted tick depends on a node.
-  void update_departures(const std::function<bool(NodeId)>& is_needed);
+  /// Call it periodically, after the archives have learned of any change of the members.
+  void update_departures(const RunScheduler& run_scheduler);
 
  private:
   /// What one run must have copied.
@@ -44,7 +44,7 @@ class DepartureTracker {
   /// Whether a node whose copies an audit may have counted has failed since the previous call.
   bool detect_lost_holder();
   /// Sets the goals that are missing, and returns the least evidence of all runs.
-  CopyEvidence check_goals(NodeId node, std::map<RunId, RunGoal>& goals);
+  CopyEvidence check_goals(NodeId node, const RunScheduler& run_scheduler, std::map<RunId, RunGoal>& goals);
   /// Without `has_placement_nodes`, the node may be a holder of the run's further history batches.
   static CopyEvidence check_goal(NodeId node, RunArchive& archive, bool has_placement_nodes, RunGoal& goal);
 
@@ -55,7 +55,7 @@ class DepartureTracker {
   const RunArchives& archives_;
   const RunSweeper& sweeper_;
   std::map<NodeId, LeavingNode> nodes_;
-  /// Of the members whose copies counted at the last detect_lost_holder.
+  /// Of the members that had copies at the last detect_lost_holder, except the released ones.
   std::map<NodeId, uint64_t> holder_sessions_;
 };
 

@@ -81,7 +81,7 @@ void RunQueue::update_runs() {
   }
   schedule_runs();
   drains_.update_drains();
-  departures_.update_departures([this](NodeId node) { return run_scheduler_.needs_node(node); });
+  departures_.update_departures(run_scheduler_);
   sweeper_.request_sweep();
 }
 
