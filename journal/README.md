@@ -25,6 +25,7 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [contraflow](contraflow.md) | Contraflow as a second road network |
 | [control-path](control-path.md) | The structure of the control path, and what its tests reach |
 | [coordinator-load](coordinator-load.md) | The leader's load at 1,000 nodes |
+| [deferred-features](deferred-features.md) | The speed work without the features |
 | [delta-format](delta-format.md) | Delta format |
 | [distributed-routes](distributed-routes.md) | Each destination is solved on one node |
 | [district-check](district-check.md) | The independent check of districts |
