@@ -12,3 +12,5 @@
 - **Remainder.** If both copies of committed ticks are destroyed during an upload, the client does not send them again, and the run is `finished`. Only a build of its model version can
   recompute them. `UploadKnownIssueTest` shows it.
 - **Tests.** `UploadTest.LeavingNodesTakeNoCopyWithThem`, `DrainedNodesReceiveNoCommittedTick` and `ANodeDoesNotExitWhileTicksOnItAreBeingCommitted`.
+- **A gap, found by the tester of this fix (a model).** With one undrained host left, an upload took the placement's fallback, and stored both copies on nodes whose drain had returned. It now waits instead:
+  `UploadTest.WaitsWhileOnlyDrainedNodesCouldBeTheSecondHost`.

@@ -14,3 +14,5 @@
 - **Remainder.** A fork of such a run still steps its records on nodes, and can end their processes until the run fails (docs/known-issues.md, H3).
 - **Tests.** `test_the_leader_recomputes_each_runs_thinned_ticks_in_a_process_of_its_own`, `TickReplayer.RunsWithDifferentCacheKeysShareNoSimulation`,
   `UploadTest.RefusesCountersThatAStatusCannotHold` and `History.StoredCpuSecondsThatAreNotANumberReadAsZero`.
+- **Open, found by the tester of this fix (a model).** `ReplayCache::replay_tick` holds one mutex across the call, so a hung child blocks all runs' thinned reads until its timeout of 600 s:
+  `test_a_hung_recomputation_does_not_block_the_thinned_reads_of_another_run`.

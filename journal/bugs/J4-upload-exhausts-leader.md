@@ -8,5 +8,6 @@
 - **Fix.** `decode_untrusted_history_batch` checks the bytes, ticks, regions and counts before it decodes, and the leader decodes one batch at a time. The client ends a window before those limits.
   [J3](J3-upload-crashes-coordinators.md) ended the sharing.
 - **Cost.** Tables and layouts are decompressed twice. A run cannot be uploaded if one layout has over 250,000 regions, or the tables of one retention interval exceed 28 MiB.
-- **Remainder.** The leader still verifies a part of frames, of up to 256 MiB, on its event loop. Its time with millions of tiny frames was not measured.
+- **Remainder.** The leader still verifies a part of frames, of up to 256 MiB, on its event loop. The tester of this fix (a model) deposed it with 16 million empty records, and halted another run
+  for 23 to 30 s with 5.6 million empty frames. A bound on their counts needs the client to end a part by them too. `UploadKnownIssueTest.APartWithMoreFramesThanABatchCanHaveIsRefused`.
 - **Tests.** `History.AnUntrustedBatchIsDecodedOnlyWithinTheLimits` and `TickReplayer.RunsWithDifferentCacheKeysShareNoSimulation`.

@@ -128,3 +128,18 @@ def test_the_leader_recomputes_each_runs_thinned_ticks_in_a_process_of_its_own(c
     assert len(pids) == 2
     cluster.kill_processes(cluster.list_processes("coordinator"))
     wait_until(lambda: not any(is_running(pid) for pid in pids))
+
+
+@pytest.mark.xfail(strict=False, reason="known issue J3")
+def test_a_hung_recomputation_does_not_block_the_thinned_reads_of_another_run(cluster, scenario):
+    runs = [cluster.submit_run(scenario, "--retain-ticks", 20, "--wait") for _ in range(2)]
+    fetch_bytes(f"{runs[0]}/ticks/33/entities.bin")
+    leader = cluster.find_leader()
+    (pid,) = list_children(leader["pid"])
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        with pytest.raises(TimeoutError):
+            urllib.request.urlopen(f"{runs[0]}/ticks/34/entities.bin", timeout=2)
+        urllib.request.urlopen(f"{runs[1]}/ticks/33/entities.bin", timeout=5).close()
+    finally:
+        os.kill(pid, signal.SIGKILL)

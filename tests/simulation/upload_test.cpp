@@ -2,6 +2,8 @@
 
 #include "query/run_transfer.h"
 #include "simulation/cluster_fixture.h"
+#include "storage/frame_audit.h"
+#include "storage/untrusted_history.h"
 
 namespace throng {
 namespace {
@@ -221,6 +223,37 @@ SIMULATION_TEST(UploadTest, DrainedNodesReceiveNoCommittedTick) {
     for (const NodeId node : nodes) cluster.stop_server(cluster.get_nodes()[node]);
     check_upload_is_stored(cluster);
   }
+}
+
+SIMULATION_TEST(UploadTest, WaitsWhileOnlyDrainedNodesCouldBeTheSecondHost) {
+  TestCluster cluster({4, 4, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  UploadClient client(cluster);
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) {
+    cluster.call_leader(
+        [&](Coordinator& leader, const Callback<>& callback) { leader.set_draining(node, true, callback); });
+  }
+  cluster.run_until("the nodes are drained", [&] { return cluster.get_status().drained_nodes.size() == 2; });
+  cluster.stop_server(cluster.get_nodes()[3]);
+  cluster.run_for(5s);
+  client.filter_part = [&, part_count = 0](UploadPart&) mutable {
+    cluster.run_for(100ms);
+    if (++part_count == 50) cluster.start_server(cluster.get_nodes()[3]);
+    return true;
+  };
+  client.upload_run();
+  EXPECT_GT(client.failed_attempt_count, 0);
+  EXPECT_THAT(cluster.list_holders(kUploadedRun), testing::UnorderedElementsAre(NodeId{2}, NodeId{3}));
+}
+
+TEST(UploadKnownIssueTest, APartWithMoreFramesThanABatchCanHaveIsRefused) {
+  const Bytes frame = encode_frame({kUploadedRun, Generation{1}, Epoch{}, 0}, {});
+  Bytes frames;
+  for (size_t count = 0; count <= kMaxUploadedBatchRegionCount; ++count) append_bytes(frames, frame);
+  FrameAudit audit(kUploadedRun, Generation{1}, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(audit.add_frames(NodeId{0}, frames), CorruptDataError),
+                          "throws nothing");
 }
 
 SIMULATION_TEST(UploadTest, ANodeDoesNotExitWhileTicksOnItAreBeingCommitted) {

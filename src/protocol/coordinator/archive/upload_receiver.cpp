@@ -8,10 +8,10 @@ namespace {
 constexpr Duration kUploadStoreTimeout = std::chrono::seconds(30);
 constexpr Duration kUploadCommitPollInterval = std::chrono::milliseconds(5);
 
-/// The client still has the records, so an upload fails rather than delay the exit of a leaving node.
+/// The client still has the records, so an upload fails rather than use a node that may be stopped.
 std::vector<PlannerNode> list_upload_nodes(const Membership& membership) {
   return membership.get_failure_domains().apply_zones(membership.list_placement_nodes(
-      [&](NodeId node) { return !membership.find_member(node)->is_leaving; }));
+      [&](NodeId node) { return !membership.find_member(node)->is_draining; }));
 }
 
 }  // namespace
@@ -28,7 +28,7 @@ UploadReceiver::UploadReceiver(Environment& environment, const NodeClient& node_
   committer.begin_generation(generation);
   const std::vector<PlannerNode> nodes = list_upload_nodes(node_client.get_membership());
   if (nodes.empty()) {
-    error_ = "storing a run needs working nodes on two hosts";
+    error_ = "an upload needs working nodes on two hosts, which are neither leaving nor draining";
     return;
   }
   node_table_ = NodeTable(nodes);
