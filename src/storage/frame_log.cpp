@@ -200,7 +200,11 @@ void FrameLog::run_write(const std::function<void()>& write) {
 }
 
 void FrameLog::append_frame(ByteSpan frame, std::function<void()> handle_sync) {
-  if (file_size_ >= segment_size_) close_segment();
+  const FramePrefix prefix = *parse_frame_prefix(frame);
+  // Recent ticks would keep a segment with recomputed ones from being removed.
+  const bool is_after_rollback = prefix.tick < removed_tick_count_ && last_tick_ >= removed_tick_count_;
+  if (file_size_ >= segment_size_ || is_after_rollback) close_segment();
+  last_tick_ = prefix.tick;
   if (!file_) {
     {
       const auto lock = lock_index();
@@ -210,8 +214,7 @@ void FrameLog::append_frame(ByteSpan frame, std::function<void()> handle_sync) {
     file_size_ = synced_size_ = 0;
   }
   run_write([&] { file_->append_bytes(frame); });
-  unsynced_frames_.emplace_back(Location{*parse_frame_prefix(frame), static_cast<uint32_t>(file_size_)},
-                                std::move(handle_sync));
+  unsynced_frames_.emplace_back(Location{prefix, static_cast<uint32_t>(file_size_)}, std::move(handle_sync));
   file_size_ += frame.size();
 }
 
@@ -258,6 +261,7 @@ bool FrameLog::has_all_segments() {
 
 void FrameLog::remove_segments(Tick tick_count, std::span<const TickRange> kept_ranges) {
   sync_frames();
+  removed_tick_count_ = tick_count;
   std::set<uint32_t> old_segments;
   {
     const auto lock = lock_index();

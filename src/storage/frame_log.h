@@ -149,6 +149,9 @@ class FrameLog {
   uint64_t synced_size_ = 0;
   std::vector<std::pair<Location, std::function<void()>>> unsynced_frames_;
   bool has_lost_frames_ = false;
+  /// Of the last appended frame, and of the last call of remove_segments.
+  Tick last_tick_ = 0;
+  Tick removed_tick_count_ = 0;
 };
 
 }  // namespace throng

@@ -123,6 +123,15 @@ TEST_F(SegmentStoreTest, ListsNoFrameBeforeItsSync) {
   }
 }
 
+TEST_F(SegmentStoreTest, RecomputedTicksAreThinnedAlthoughRecentOnesPrecedeThem) {
+  SegmentStore store = open_store();
+  store.thin_frames(100, {});
+  for (const Tick tick : {100, 101, 0, 1}) store.append_frame(make_frame(tick));
+  store.thin_frames(100, {});
+  EXPECT_THAT(read_chain(store, kGeneration, 1), IsEmpty());
+  EXPECT_EQ(read_chain(store, kGeneration, 101).size(), 2U);
+}
+
 TEST_F(SegmentStoreTest, SpansFollowAppendsInAnyOrder) {
   SegmentStore store = open_store();
   for (const Tick tick : {4, 6, 7, 10}) store.append_frame(make_frame(tick));
