@@ -7,3 +7,16 @@
 - **Fix.** With true bounds, the outline gives no exits. The six extracts that were tried keep their numbers of exits.
 - **Cost.** In an extract whose ways are cut at their last inner node, a main road that ends over 1% of the diagonal inside the bounds has no exit, as other streets.
 - **Test.** `OsmBoundaryTest.DeadEndsOfMainRoadsInsideTrueBoundsAreNoExits`.
+
+## Regression: an extract cut along a polygon lost its main roads' exits
+
+- **Found by** the tester of the model's fixes (a model).
+- **Symptom.** A grid in a diamond, with complete ways and the diamond's box as bounds, had 1 exit instead of 41, and took 2,640 s instead of 1,037 s.
+- **Cause.** One way beyond the box made the bounds count as true, and the fix above then ignored the outline.
+- **Fix.** `is_cut_along_polygon` recognises such bounds: at least three streets end on the outline inside them, the ways approach at least two sides, and the inner ends are many
+  relative to the ends on the bounds and to the occupied corners of the box. The main roads on the outline then have exits.
+- **Rejected.** The share of the ends that reach the bounds, alone: in crops of Monaco and Porto Alegre it is about as high for circles as for squares on the coast.
+- **Remainder.** The file does not contain the polygon, so this is an inference. Of the circles and diamonds from those maps that had lost exits, 43 of 48 have at least their former number again.
+  1 of 72 squares is mistaken for a polygon, and has the false exits of F5.
+  Minor streets that cross the polygon inside the box have no exits, as before.
+- **Tests.** `OsmBoundaryTest.MainRoadsLeaveAPolygonWhoseBoxIsTheBounds` and `MainRoadsThatEndAtACoastAreNoExitsWhereTheTownFillsItsBounds`.

@@ -78,4 +78,23 @@ std::vector<bool> find_outer_ends(std::span<const PointLine> features, std::span
   return is_outer;
 }
 
+int count_occupied_corners(std::span<const PointLine> features, const Box2& box) {
+  // The sum of a point's distances from the two sides, as shares of the box; 0.293 on the ellipse.
+  constexpr double kMaxCornerDistance = 0.275;
+  const double width_mm = static_cast<double>(box.max.x) - box.min.x;
+  const double height_mm = static_cast<double>(box.max.y) - box.min.y;
+  int corner_count = 0;
+  for (const double x : {box.min.x, box.max.x}) {
+    for (const double y : {box.min.y, box.max.y}) {
+      const auto is_in_corner = [&](const Point2& point) {
+        return std::abs(point.x - x) / width_mm + std::abs(point.y - y) / height_mm < kMaxCornerDistance;
+      };
+      if (std::ranges::any_of(features,
+                              [&](PointLine feature) { return std::ranges::all_of(feature, is_in_corner); }))
+        ++corner_count;
+    }
+  }
+  return corner_count;
+}
+
 }  // namespace throng

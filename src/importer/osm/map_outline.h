@@ -29,4 +29,7 @@ struct DeadEnd {
 std::vector<bool> find_outer_ends(std::span<const PointLine> features, std::span<const PointLine> obstacles,
                                   std::span<const DeadEnd> ends);
 
+/// The number of corners of `box` in which a whole feature lies, well outside the inscribed ellipse.
+int count_occupied_corners(std::span<const PointLine> features, const Box2& box);
+
 }  // namespace throng

@@ -21,6 +21,10 @@ constexpr double kPathMarginShare = 0.002;
 constexpr double kOutlineMarginShare = 0.02;
 /// Minor streets often end in truth, so their margin has this limit.
 constexpr double kMaxMinorMarginM = 50;
+/// How far from the ways a polygon may touch its box, as a share of the map's diagonal.
+constexpr double kPolygonMarginShare = 0.1;
+/// The least number of streets that end on the outline, inside the bounds, for a cut along a polygon.
+constexpr int kMinPolygonEndCount = 3;
 /// The cosine of the widest angle at which the two carriageways of a road meet.
 constexpr double kMinCarriagewayCosine = 0.7;
 constexpr double kExitDepthM = 3;
@@ -162,6 +166,30 @@ class ExitChooser {
     return !map_.has_complete_ways && box.intersects({min, min}) && box.intersects({max, max});
   }
 
+  /// Whether the bounds are the box of a polygon along which the extract was cut, although some ways overrun
+  /// them or the polygon has empty parts. `outer_node_ids` are the ends of streets on the outline.
+  bool is_cut_along_polygon(std::span<const PointLine> features,
+                            const std::unordered_set<int64_t>& outer_node_ids) const {
+    int bounds_end_count = 0;
+    int inner_end_count = 0;
+    for (const WayPoint& entry : way_points_) {
+      if (entry.way->properties.rank < 2) continue;
+      if (is_on_bounds(entry)) {
+        ++bounds_end_count;
+      } else if (outer_node_ids.contains(entry.get_node_id())) {
+        ++inner_end_count;
+      }
+    }
+    const Box2 box = box_.get_grown(std::lround(kPolygonMarginShare * diagonal_m_ * kMillimetresPerMetre));
+    const Box2 bounds = compute_area_box(map_.bounds);
+    const std::array is_side_reached = {box.min.x <= bounds.min.x, box.min.y <= bounds.min.y,
+                                        box.max.x >= bounds.max.x, box.max.y >= bounds.max.y};
+    if (inner_end_count < kMinPolygonEndCount || std::ranges::count(is_side_reached, true) < 2) return false;
+    // A polygon leaves most corners of its box empty, so each occupied one is evidence of a cut along the
+    // box.
+    return 2 * inner_end_count > count_occupied_corners(features, bounds) * bounds_end_count;
+  }
+
   /// The nodes of those of `entries` that find_outer_ends accepts. Ways below `min_unsupported_rank` need
   /// support.
   std::unordered_set<int64_t> select_outer_nodes(std::span<const WayPoint> entries,
@@ -187,7 +215,6 @@ class ExitChooser {
   /// The dead ends on the outline of the map. Those of main roads count also if paths lie further out.
   /// Within true bounds, the outline is a coast or the edge of a town, and has none.
   std::unordered_set<int64_t> find_outline_nodes() const {
-    if (!lacks_true_bounds()) return {};
     std::vector<PointLine> features;
     std::vector<PointLine> streets;
     for (const OsmArea& area : map_.areas) {
@@ -203,6 +230,12 @@ class ExitChooser {
       if (!may_be_cut(entry)) continue;
       ends.push_back(entry);
       if (entry.way->properties.rank == 3) main_ends.push_back(entry);
+    }
+    if (!lacks_true_bounds()) {
+      if (main_ends.empty() || !is_cut_along_polygon(features, select_outer_nodes(ends, streets, streets, 2)))
+        return {};
+      // A coast can be mistaken for a polygon, and minor streets often end at one.
+      return select_outer_nodes(main_ends, streets, streets, 2);
     }
     // Without bounds, add_outermost_sites serves a map of paths.
     if (streets.empty() && !map_.bounds.empty()) return select_outer_nodes(ends, features, features, 0);

@@ -120,5 +120,42 @@ TEST_F(OsmBoundaryTest, DeadEndsOfMainRoadsInsideTrueBoundsAreNoExits) {
   }
 }
 
+TEST_F(OsmBoundaryTest, MainRoadsThatEndAtACoastAreNoExitsWhereTheTownFillsItsBounds) {
+  MapBuilder map;
+  VectorRing ends = add_open_grid(map, {7, 7}, "highway=secondary", true, [] { return 40.0; });
+  std::erase_if(ends, [](const Vector2& end) { return end.y < 0; });
+  for (Vector2& end : ends) end = {std::clamp(end.x, -20.0, 620.0), std::min(end.y, 620.0)};
+  expect_exits(map, ends, format_bounds(-20, -300, 620, 620));
+}
+
+TEST_F(OsmBoundaryTest, MainRoadsLeaveAPolygonWhoseBoxIsTheBounds) {
+  constexpr int kRadius = 4;
+  constexpr double kOverhangM = 40;
+  constexpr double kReachM = kRadius * kBlockSideM + kOverhangM;
+  // A grid in a diamond. In the second case the polygon includes sea in the south.
+  for (const double min_y : {-kReachM, -2 * kReachM}) {
+    SCOPED_TRACE(fmt::format("min_y {}", min_y));
+    MapBuilder map;
+    VectorRing ends;
+    for (const int axis : {0, 1}) {
+      for (int street = -kRadius; street <= kRadius; ++street) {
+        const int max_row = kRadius - std::abs(street);
+        const double x = street * kBlockSideM;
+        const double end_y = max_row * kBlockSideM + kOverhangM;
+        VectorRing points = {{x, -end_y}};
+        for (int row = -max_row; row <= max_row; ++row) points.push_back({x, row * kBlockSideM});
+        points.push_back({x, end_y});
+        for (Vector2& point : points) point = axis == 0 ? point : Vector2{point.y, point.x};
+        ends.insert(ends.end(), {points.front(), points.back()});
+        // One complete way overruns the bounds.
+        if (axis == 0 && street == 0) points.back().y += 500;
+        for (size_t i = 1; i < points.size(); ++i)
+          map.add_way({points[i - 1], points[i]}, "highway=secondary");
+      }
+    }
+    expect_exits(map, ends, format_bounds(-kReachM, min_y, kReachM, kReachM));
+  }
+}
+
 }  // namespace
 }  // namespace throng
