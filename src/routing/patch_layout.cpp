@@ -89,6 +89,15 @@ uint16_t add_door_vertex(const Mesh& mesh, const PatchVisibility::Node& node, Pa
   return static_cast<uint16_t>(layout.vertices.size() - 1);
 }
 
+/// PatchLayout::Node::outer_ends for `gate`, whose own ends are `ends`.
+PatchLayout::VertexPair ensure_outer_ends(const Mesh& mesh, CellEdge gate, PatchLayout::VertexPair ends,
+                                          VertexTable& table) {
+  const CellEdge twin = get_twin_edge(mesh, gate);
+  if (mesh.cells[gate.cell].surface == mesh.cells[twin.cell].surface) return ends;
+  return {table.ensure_start_vertex(find_connector_corner(mesh, twin)),
+          table.ensure_start_vertex(find_connector_corner(mesh, gate))};
+}
+
 void add_windows(const Mesh& mesh, const PatchVisibility& visibility, VertexTable& table,
                  PatchLayout& layout) {
   layout.windows.reserve(visibility.windows.size());
@@ -103,6 +112,8 @@ void add_windows(const Mesh& mesh, const PatchVisibility& visibility, VertexTabl
       portal = {table.ensure_start_vertex(is_corner ? side : get_next_edge(mesh, side)),
                 table.ensure_start_vertex(side)};
     }
+    if (is_root && !is_corner)
+      layout.nodes[source.node].outer_ends = ensure_outer_ends(mesh, side, portal, table);
     // A ray passes through an end of the portal, or is the parent's. Seen from the node, the sides are
     // swapped.
     PatchLayout::VertexPair rays = portal;

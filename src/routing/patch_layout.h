@@ -40,6 +40,8 @@ struct PatchLayout {
     uint16_t twin_node = 0;
     /// Port::usable_fractions, from the right end to the left.
     std::array<uint8_t, 2> usable_fractions = {};
+    /// For a port: the ends of its gate, or the corners of the connector's end that the gate is part of.
+    VertexPair outer_ends;
   };
 
   PatchLayout(const Mesh& mesh, const RouteGraph& graph, uint32_t patch, DoorScreen doors = {});

@@ -85,8 +85,8 @@ Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const 
 }
 
 /// Adds the vertices along the route from `cursor` to `funnel`, until they determine the direction. Vertices
-/// in the open are no obstacles unless `is_strict`, since walkers would converge on them; only those on the
-/// end of a connector always are. With `is_first_leg_only` it aims at the first node.
+/// in the open are no obstacles unless `is_strict`, since walkers would converge on them. With
+/// `is_first_leg_only` it aims at the first node.
 Steering follow_route(const Walker& walker, RouteCursor cursor, Funnel& funnel, bool is_strict,
                       bool is_first_leg_only = false) {
   FloatVector origin = compute_offset(walker.position, cursor.get_layout().origin);
@@ -100,11 +100,6 @@ Steering follow_route(const Walker& walker, RouteCursor cursor, Funnel& funnel, 
     const uint64_t vertex_id = uint64_t{cursor.get_layout().first_port} << 32 | index;
     if (std::exchange(last_vertices[side], vertex_id) == vertex_id) return true;
     const bool is_open = is_in_open(vertex);
-    // The connector's side may be in no portal of the route, so this vertex keeps the body clear of it.
-    if (vertex.is_on_connector_end)
-      return funnel.add_vertex(side, origin + vertex.position,
-                               2 * std::max(funnel.get_min_wall_inset_mm() - vertex.clearance_mm, 0.0F),
-                               Obstacle::kOpenEnd);
     if (!is_open || is_strict)
       return funnel.add_vertex(side, origin + vertex.position, is_open ? 0 : vertex.clearance_mm,
                                is_open ? Obstacle::kPoint : Obstacle::kWall, vertex.street_gradients[side]);
@@ -129,6 +124,10 @@ Steering follow_route(const Walker& walker, RouteCursor cursor, Funnel& funnel, 
       cursor.enter_parent();
       continue;
     }
+    // A gate can be a part of a connector's end, whose corners are then in no portal of the route.
+    const PatchLayout::VertexPair outer_ends = cursor.get_layout_node().outer_ends;
+    if (!is_at_corner && (!add_vertex(kLeft, outer_ends.left) || !add_vertex(kRight, outer_ends.right)))
+      return funnel.get_closed_steering();
     const FloatVector offset = origin + cursor.get_layout_node().position;
     const bool is_bend =
         is_at_corner && obstacle_side != 0 && !is_in_open(cursor.get_layout().vertices[window.portal.left]);

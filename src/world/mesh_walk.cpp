@@ -10,8 +10,6 @@ namespace throng {
 namespace {
 
 constexpr float kMaxClearanceMm = 24000;
-/// More than the radius of any body.
-constexpr float kMaxConnectorClearanceMm = 1000;
 constexpr size_t kMaxSearchedCells = 96;
 /// The turn below which a wall counts as straight.
 constexpr Angle kFlatAngle = kQuarterTurn / 9;
@@ -94,6 +92,19 @@ void visit_near_walls(const Mesh& mesh, uint32_t first_cell, const Point2& point
 
 }  // namespace
 
+CellEdge find_connector_corner(const Mesh& mesh, CellEdge side) {
+  const auto changes_surface = [&](CellEdge other) {
+    return mesh.cells[other.cell].surface != mesh.cells[mesh.edges[other.edge].neighbor_cell].surface;
+  };
+  // An end has no edge twice, unless the world is malformed.
+  for (size_t edge_count = 0; edge_count < mesh.edges.size(); ++edge_count) {
+    if (find_outgoing_wall(mesh, side).edge != kNoIndex) break;
+    const CellEdge next = get_next_edge(mesh, get_twin_edge(mesh, side));
+    side = get_twin_edge(mesh, find_outgoing_edge(mesh, next, changes_surface));
+  }
+  return side;
+}
+
 WallCorner measure_wall_corner(const Mesh& mesh, CellEdge outgoing) {
   const auto get_vector = [&](CellEdge side) {
     return compute_offset(mesh.edges[side.edge].start, mesh.edges[side.edge].end);
@@ -167,15 +178,7 @@ SteeringVertex describe_vertex(const Mesh& mesh, CellEdge side, const Point2& or
   const Point2 position = mesh.edges[side.edge].start;
   SteeringVertex vertex = {.position = compute_offset(origin, position)};
   const CellEdge wall = find_outgoing_wall(mesh, side);
-  if (wall.edge == kNoIndex) {
-    const auto is_other_surface = [&](CellEdge other) {
-      return mesh.cells[other.cell].surface != mesh.cells[side.cell].surface;
-    };
-    vertex.is_on_connector_end = find_outgoing_edge(mesh, side, is_other_surface).edge != kNoIndex;
-    if (vertex.is_on_connector_end)
-      vertex.clearance_mm = measure_wall_distance(mesh, side.cell, position, kMaxConnectorClearanceMm);
-    return vertex;
-  }
+  if (wall.edge == kNoIndex) return vertex;
   const WallCorner walls = measure_wall_corner(mesh, wall);
   if (walls.angle < 2 * kQuarterTurn - kFlatAngle) {
     vertex.kind = SteeringVertex::Kind::kConcave;

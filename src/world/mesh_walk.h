@@ -47,6 +47,10 @@ inline CellEdge find_outgoing_wall(const Mesh& mesh, CellEdge side) {
   return find_outgoing_edge(mesh, side, [](CellEdge) { return false; });
 }
 
+/// For the portal `side` on an end of a connector: an edge that starts at the corner of that end which lies
+/// at or beyond the start of `side`.
+CellEdge find_connector_corner(const Mesh& mesh, CellEdge side);
+
 /// The two walls at a vertex.
 struct WallCorner {
   /// Unit vectors along the wall that ends at the vertex, and along the wall that starts there.
@@ -84,9 +88,6 @@ struct SteeringVertex {
   /// the street along that wall. Zero where the wall faces an open space, as beside a door.
   std::array<FloatVector, 2> street_gradients = {};
   Kind kind = Kind::kOpen;
-  /// Whether it is open and on an end of a connector. `clearance_mm` is then the distance to the nearest
-  /// wall.
-  bool is_on_connector_end = false;
 };
 
 /// Describes the start of `side`, with its position relative to `origin`.

@@ -269,6 +269,32 @@ TEST(ProgressTest, NobodyCirclesAtStairs) {
   expect_progress_in_layouts(make_station, 20, {754});
 }
 
+/// The stairwell is narrower than the flight, so that the route can enter through a gate that is only
+/// `inset` wide.
+TEST(ProgressTest, ALoneWalkerDoesNotOscillateAtTheCornerOfAFlight) {
+  // The direct walk takes 54 s.
+  constexpr Tick kEndTick = 600;
+  for (const double half_angle_tangent : {0.0, 0.29, 2.14}) {
+    for (const double inset : {0.01, 0.03, 0.05, 0.1}) {
+      for (const double start_y : {-1, 2}) {
+        SCOPED_TRACE(
+            fmt::format("half_angle_tangent {}, inset {}, start_y {}", half_angle_tangent, inset, start_y));
+        ScenarioSketch sketch(half_angle_tangent);
+        sketch.add_item("profiles", "id: adult, speed: 0.6");
+        sketch.add_level("lower", 0, {make_box(-20, -8, 35, 9), make_box(0, inset, 3.3, 1 - inset)});
+        sketch.add_level("upper", 4, {make_box(6, -5, 20, 6)});
+        sketch.add_connector("flight", "stairs", "lower", 0, "upper", 6, 0, 1);
+        sketch.add_area("zones", "foot", "lower", make_box(-4, -0.6, 0, 2));
+        sketch.add_area("exits", "out", "upper", make_box(19, 0, 20, 1));
+        sketch.add_individuals("walker", "lower", {{3, start_y}});
+        CrowdSimulation simulation(sketch.format_scenario(100));
+        simulation.advance_to_tick(kEndTick);
+        EXPECT_EQ(std::ranges::count_if(simulation.get_entities(), &Entity::is_agent), 0);
+      }
+    }
+  }
+}
+
 /// Here the table changes, and the waits at the gates take turns at being the shortest.
 TEST(RouteKnownIssueTest, NobodyShuttlesBetweenTheLongQueuesOfNeighbouringGates) {
   constexpr Tick kSampleInterval = 20;
