@@ -7,3 +7,4 @@
   only prefixes of this run's catalog and world file, temporary files and a count of zero.
 - **Cost:** none. After SIGKILL in that window, the other commands still refuse the directory, which holds no tick.
 - **Test:** `test_a_download_continues_in_a_directory_without_manifest`, `test_a_failed_write_leaves_the_output_directory_empty`.
+- **Open:** that refusal; `test_a_command_that_was_killed_while_it_created_its_directory_can_be_repeated` is expected to fail.

@@ -16,3 +16,4 @@
   `UploadTest.RefusesCountersThatAStatusCannotHold` and `History.StoredCpuSecondsThatAreNotANumberReadAsZero`.
 - **Open, found by the tester of this fix (a model).** `ReplayCache::replay_tick` holds one mutex across the call, so a hung child blocks all runs' thinned reads until its timeout of 600 s:
   `test_a_hung_recomputation_does_not_block_the_thinned_reads_of_another_run`.
+- **Open.** The upload is still accepted: `test_an_upload_with_the_world_of_another_scenario_is_refused` is expected to fail.

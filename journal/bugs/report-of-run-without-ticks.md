@@ -6,3 +6,4 @@
 - **Fix:** it first locates tick 0, like the other readers.
 - **Cost:** none.
 - **Test:** `test_a_run_that_was_cancelled_in_the_queue_is_bad_input`.
+- **Open:** for a stopped directory without ticks, `report`, `read` and `export` still exit with 3. `test_the_report_of_a_stopped_directory_without_ticks_is_bad_input` is expected to fail.

@@ -31,3 +31,5 @@
 | Replace a store's proposal by the coordinator's | Nodes may have taken the store's too |
 | Nodes store only an ID that etcd has adopted | The same loss of etcd can follow the adoption |
 | Wait for all known nodes before an offer | An empty store knows none, and a node that never returns would leave the cluster without an ID |
+
+`KnownIssueTest.ANodeThatTookTheProposedIdBeforeALossOfTheStoreRegistersAgain` shows the bug, and is expected to fail.
