@@ -1,6 +1,7 @@
 #include "storage/file_system.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -10,6 +11,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/stop_signals.h"
+#include "storage/directory_lock.h"
 #include "storage/memory_copy.h"
 
 namespace throng {
@@ -206,6 +208,15 @@ void link_file(const fs::path& source, const fs::path& target) {
   create_parent_directories(fs::absolute(target));
   if (::link(source.c_str(), target.c_str()) == 0) return sync_directory(fs::absolute(target).parent_path());
   get_system_file_system().replace_file(target, get_system_file_system().map_file(source).bytes);
+}
+
+FileDescriptor lock_directory(const fs::path& directory) {
+  create_parent_directories(fs::absolute(directory) / ".");
+  FileDescriptor file(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC),
+                      "cannot open " + directory.string());
+  if (::flock(file.get(), LOCK_EX | LOCK_NB) == 0) return file;
+  if (errno != EWOULDBLOCK) throw_system_error("cannot lock " + directory.string());
+  throw InputError("directory {} is locked by another process, which is still running", directory.string());
 }
 
 FileSystem& get_system_file_system() {

@@ -7,6 +7,7 @@
 
 #include "base/stop_signals.h"
 #include "base/stream_hasher.h"
+#include "storage/directory_lock.h"
 #include "storage/stored_tick_count.h"
 #include "world/sections.h"
 #include "world/world.h"
@@ -189,11 +190,14 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
 void create_run_directory(const fs::path& directory, const RunManifest& manifest, const WorldFile& world,
                           const fs::path& parent_directory) {
   check_output_directory(directory);
+  // The lock tells complete_run_directory that this call is alive. Its previous holder may have added files.
+  const FileDescriptor lock = lock_directory(directory);
+  check_output_directory(directory);
   const ByteSpan catalog = world.get_section_bytes(kCatalogSection);
   FileSystem& file_system = get_system_file_system();
   // A directory without its manifest could be neither resumed nor used again.
   const DeferredSignals signals;
-  // Exclusive creation fails for the second of two processes that passed the check at once.
+  // Exclusive creation also excludes a process of another machine, which may not see the lock.
   const auto catalog_file = file_system.create_file(get_catalog_path(directory));
   try {
     catalog_file->append_bytes(catalog);
@@ -211,11 +215,16 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
 }
 
 void complete_run_directory(const fs::path& directory, const RunManifest& manifest, const WorldFile& world) {
-  if (!is_incomplete_run_directory(directory, world)) return create_run_directory(directory, manifest, world);
-  remove_abandoned_temporary_files(directory);
-  get_system_file_system().replace_file(get_catalog_path(directory),
-                                        world.get_section_bytes(kCatalogSection));
-  write_run_files(directory, manifest, world, {});
+  if (fs::exists(get_catalog_path(directory))) {
+    const FileDescriptor lock = lock_directory(directory);
+    if (is_incomplete_run_directory(directory, world)) {
+      remove_abandoned_temporary_files(directory);
+      get_system_file_system().replace_file(get_catalog_path(directory),
+                                            world.get_section_bytes(kCatalogSection));
+      return write_run_files(directory, manifest, world, {});
+    }
+  }
+  create_run_directory(directory, manifest, world);
 }
 
 RunManifest read_run_manifest(const fs::path& directory) {

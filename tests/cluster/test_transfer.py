@@ -1,5 +1,6 @@
 """`cluster download` and `cluster upload`."""
 
+import fcntl
 import functools
 import json
 import os
@@ -156,6 +157,33 @@ def test_a_download_continues_in_a_directory_without_manifest(cluster, scenario,
         (download / "notes.txt").unlink()
         run_throng(*arguments)
         assert run_throng("digest", download) == run_throng("digest", reference_run)
+
+
+def test_no_command_writes_to_a_directory_that_is_being_created(cluster, scenario, reference_run, tmp_path):
+    run = cluster.submit_run(scenario, "--wait")
+    (directory := tmp_path / "run").mkdir()
+    download = ("cluster", "download", run)
+
+    def assert_refused(*arguments):
+        paths = list(directory.iterdir())
+        result = call_throng(*arguments, "--output", directory)
+        assert (result.returncode, "is locked" in result.stderr) == (EXIT_BAD_INPUT, True), result.stderr
+        assert list(directory.iterdir()) == paths
+
+    # The lock and the files of a live create_run_directory.
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        assert_refused(*download)
+        assert_refused("run", scenario)
+        assert_refused("reference", scenario)
+        assert_refused("fork", reference_run, "--tick", 1)
+        shutil.copy(reference_run / "catalog.bin", directory)
+        assert_refused(*download)
+    finally:
+        os.close(descriptor)
+    run_throng(*download, "--output", directory)
+    assert run_throng("digest", directory) == run_throng("digest", reference_run)
 
 
 def test_a_failed_write_leaves_the_output_directory_empty(scenario, reference_run, tmp_path):
