@@ -2,7 +2,15 @@
 
 import subprocess
 
-from throng_cli import make_command, run_throng, start_cluster, wait_until
+from throng_cli import (
+    EXIT_BAD_INPUT,
+    EXIT_UNAVAILABLE,
+    call_throng,
+    make_command,
+    run_throng,
+    start_cluster,
+    wait_until,
+)
 
 
 def is_unreachable(cluster, node_id):
@@ -43,6 +51,11 @@ def test_the_download_of_an_unfinished_run_waits_for_a_confirmed_status(tmp_path
         cluster.kill_processes(coordinators + late_nodes)
         cluster.restart_processes(coordinators)
         wait_until(lambda: cluster.get_status().get("awaited_nodes") == [2, 3])
+        # The awaited nodes may hold further ticks, so the run has no end yet.
+        late_commands = [("read", run, "--tick", 1000), ("fork", run, "--tick", 1000)]
+        for arguments in (*late_commands, ("digest", run)):
+            result = call_throng(*arguments)
+            assert result.returncode == EXIT_UNAVAILABLE, (arguments, result.stderr)
         command = make_command("cluster", "download", run, "--output", tmp_path / "download")
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as download:
             assert any("the status is unconfirmed" in line for line in download.stderr)
@@ -50,3 +63,6 @@ def test_the_download_of_an_unfinished_run_waits_for_a_confirmed_status(tmp_path
             _, log = download.communicate()
         assert download.returncode == 0, log
         assert run_throng("digest", tmp_path / "download") == run_throng("digest", run)
+        for arguments in late_commands:
+            result = call_throng(*arguments)
+            assert result.returncode == EXIT_BAD_INPUT, (arguments, result.stderr)
