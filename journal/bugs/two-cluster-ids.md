@@ -6,7 +6,11 @@
   Node 0 took it and stopped, etcd lost it, and the other nodes got a new one. The 1.2 s after an election help only if such a node runs.
 - **To reproduce:** With three nodes and two coordinators, start a run. Before the ID is offered, stop the standby and two nodes. Once the third node has the ID,
   stop it and the leader, empty etcd, and start the others.
-- **A fix, not in use:** The commit "Propose the same cluster ID again after a loss of etcd" has it, with that test, which fails without it. Each coordinator writes the store's
+- **A second case, fixed:** In seed 96, etcd was lost 156 ms after it had adopted the ID. A running standby had read the ID, but took one only from a node's heartbeat, which
+  comes once per second. It became the leader and drew another. A coordinator now remembers the ID of a store whose term a node has reported, and adopts it after the wait for
+  registrations if no node shows one (`ClusterIdTest.AStandbyKeepsAnIdThatItHasOnlyReadInALostStore`). That needs no disk task, so other simulated runs keep their events.
+  It does not help a coordinator that restarts, or that has read only the proposal.
+- **A fix of the first case, not in use:** The commit "Propose the same cluster ID again after a loss of etcd" has it, with that test, which fails without it. Each coordinator writes the store's
   proposal to a file once the store has a run or a drain, and a node's heartbeat has the store's term. A leader proposes that ID in a store that has no proposal.
 - **Why it was reverted:** 376 of the 378 tests of `simulation_test` pass with it, including the 500 seeds. But its disk task draws a random latency, which shifts every simulated run, and two tests then fail
   for causes of their own. Correct those, and apply the commit again:

@@ -285,6 +285,31 @@ SIMULATION_TEST(ClusterIdTest, NoConfirmedCountFallsAfterALossOfTheStore) {
   EXPECT_GE(cluster.find_run_status(kRun).value().committed_tick_count, tick_count);
 }
 
+SIMULATION_TEST(ClusterIdTest, AStandbyKeepsAnIdThatItHasOnlyReadInALostStore) {
+  TestCluster cluster({3, 3, 2});
+  cluster.options.ticks_per_second = 10;
+  auto& nodes = cluster.get_nodes();
+  // Until the first run, the nodes report the leader's term to the standby, and have no ID.
+  cluster.run_until("a coordinator leads", [&] { return cluster.get_status().is_leader; });
+  cluster.run_for(3s);
+  for (Server* const node : {&nodes[1], &nodes[2]}) cluster.stop_server(*node);
+  cluster.run_for(1s);
+  ASSERT_EQ(request_drain(cluster, nodes[1].id), "");
+  cluster.run_until("the store has an ID", [&] { return read_cluster_state(cluster).cluster_id() != 0; });
+  const uint64_t cluster_id = read_cluster_state(cluster).cluster_id();
+  Server& leader = *cluster.find_leader();
+  cluster.stop_server(nodes[0]);
+  cluster.run_for(300ms);
+  cluster.stop_server(leader);
+  cluster.restore_metadata({});
+  for (Server* const node : {&nodes[1], &nodes[2]}) cluster.start_server(*node);
+  cluster.run_for(5s);
+  EXPECT_EQ(read_cluster_state(cluster).cluster_id(), cluster_id);
+  cluster.start_server(nodes[0]);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_status().nodes.size(), 3);
+}
+
 SIMULATION_TEST(ClusterIdTest, ALostDefinitionIsRestoredFromAManifest) {
   IdentifiedCluster cluster({3, 3, 1});
   auto metadata = cluster.get_system().metadata;

@@ -20,6 +20,8 @@ ClusterFence::ClusterFence(Environment& environment, const CoordinatorConfig& co
 
 bool ClusterFence::admit_node(const wire::Envelope& envelope) {
   const NodeId node{envelope.heartbeat().node()};
+  if (envelope.heartbeat().term() == leadership_.get_state().term())
+    followed_term_ = Term(envelope.heartbeat().term());
   if (leadership_.is_leader() && leadership_.get_cluster_id() == 0 && envelope.cluster_id() != 0 &&
       envelope.cluster_id() == leadership_.get_state().proposed_cluster_id())
     adopt_cluster_id(envelope.cluster_id());
@@ -74,6 +76,7 @@ void ClusterFence::update_identity() {
   messenger_.set_cluster_id(leadership_.get_cluster_id());
   const wire::Identity& identity = file_.get_identity();
   const wire::ClusterState& state = leadership_.get_state();
+  if (state.cluster_id() != 0 && state.term() == followed_term_) followed_cluster_id_ = state.cluster_id();
   if (identity.cluster_id() == 0 || state.cluster_id() != identity.cluster_id() ||
       std::ranges::equal(identity.known_nodes(), state.known_nodes()))
     return;
@@ -103,6 +106,7 @@ void ClusterFence::choose_cluster_id() {
     return;
   }
   if (cluster_id != 0) return adopt_cluster_id(cluster_id);
+  if (followed_cluster_id_ != 0) return adopt_cluster_id(followed_cluster_id_);
   // Until the cluster stores something, a node that returns late may still bring the ID.
   if (!is_transient_ && (!run_table_.get_entries().empty() || run_table_.get_drain_version() != 0))
     messenger_.set_proposed_cluster_id(leadership_.get_state().proposed_cluster_id());

@@ -26,8 +26,8 @@ class ClusterFence {
   void update_identity();
 
  private:
-  /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or offers them
-  /// the proposed one.
+  /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or else
+  /// `followed_cluster_id_`, or offers them the proposed one.
   void choose_cluster_id();
   void adopt_cluster_id(uint64_t cluster_id);
   void store_identity(uint64_t cluster_id);
@@ -44,6 +44,10 @@ class ClusterFence {
   std::set<uint64_t> seen_ids_;
   Time last_arrival_time_{};
   Time election_time_{};
+  /// The last term of the metadata store that a node has reported, and the store's ID in such a term. That
+  /// ID is this cluster's, also if no node has shown it to this process.
+  Term followed_term_{};
+  uint64_t followed_cluster_id_ = 0;
   std::set<NodeId> refused_nodes_;
   bool has_logged_tie_ = false;
 };
