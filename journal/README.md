@@ -3,7 +3,7 @@
 Each file here records one design decision: the problem, the options that were tried with their numbers, the failures and the choice. An entry describes the
 code of its time; [docs/](../docs) describes today's. The developers, testers and reviewers that entries name are models.
 
-[bugs/](bugs) has one file per bug. Those that [known-issues.md](../docs/known-issues.md) names are open, and the others are fixed.
+[bugs/](bugs) has one file per bug. Those that the [known issues](../README.md#known-issues) name are open or have a remainder, and the others are fixed.
 
 | Design note | Subject |
 | --- | --- |

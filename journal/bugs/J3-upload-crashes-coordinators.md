@@ -11,7 +11,8 @@
   end the leader. Replaying uploaded runs from tick 0: it would refuse ticks that were readable.
 - **Wrong guess.** The cache was first keyed by reader. `throng view` opens a live directory anew twice a second, and would have rebuilt the model each time.
 - **Failed attempt.** The cache asked the socket whether an idle child still ran. A killed process keeps it open until its last thread has ended, so a read could get status 500. A failed request to a cached child is now repeated once.
-- **Remainder.** A fork of such a run still steps its records on nodes, and can end their processes until the run fails (docs/known-issues.md, H3).
+- **Remainder.** A fork of such a run still steps its records on nodes, and can end their processes until the run fails (see H3).
+  The leader recomputes for one run at a time, so a child that hangs blocks the thinned reads of other runs.
 - **Tests.** `test_the_leader_recomputes_each_runs_thinned_ticks_in_a_process_of_its_own`, `TickReplayer.RunsWithDifferentCacheKeysShareNoSimulation`,
   `UploadTest.RefusesCountersThatAStatusCannotHold` and `History.StoredCpuSecondsThatAreNotANumberReadAsZero`.
 - **Open, found by the tester of this fix (a model).** `ReplayCache::replay_tick` holds one mutex across the call, so a hung child blocks all runs' thinned reads until its timeout of 600 s:
