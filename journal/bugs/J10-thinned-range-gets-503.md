@@ -6,3 +6,4 @@
 - **Fix:** 400 if any tick is thinned, or if the first has another generation or lacks a region.
 - **Cost:** one more layout is decoded per request.
 - **Test:** `TickReplayer.RefusesARangeOfRecordsWithAThinnedTick`.
+- **Remainder:** a range whose records exceed 64 MiB still gets status 503.

@@ -69,6 +69,31 @@ SIMULATION_TEST(KnownIssueTest, ARunThatIsBoundByItsComputationDoesNotNameTheCom
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(sample.commit_wait_fraction, 0.5), "commit_wait_fraction");
 }
 
+// two-runs-block-drain.
+SIMULATION_TEST(KnownIssueTest, EachDrainEndsWhileTwoRunsShareFiveNodesOfThreeHosts) {
+  const auto reference = make_square_run(4, 20'000, 4'000'000);
+  TestCluster cluster({5, 3, 1});
+  cluster.run_for(3s);
+  cluster.options.split_threshold = 1000;
+  cluster.options.ticks_per_second = 10;
+  for (const RunId run : {kRun, kRun + 1}) {
+    submit_and_wait(cluster, *reference, run);
+    cluster.run_until_committed(run, 20);
+  }
+  size_t unfinished_drain_count = 0;
+  for (uint32_t round = 0; round < 15; ++round) {
+    const NodeId node{round % 5};
+    ASSERT_EQ(request_drain(cluster, node), "");
+    const Time deadline = cluster.get_time() + 20s;
+    while (cluster.get_status().drained_nodes.empty() && cluster.get_time() < deadline)
+      cluster.run_for(100ms);
+    if (cluster.get_status().drained_nodes.empty()) ++unfinished_drain_count;
+    ASSERT_EQ(request_drain(cluster, node, false), "");
+    cluster.run_for(2s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unfinished_drain_count, 0), "unfinished_drain_count");
+}
+
 // queue-starves-drains.
 SIMULATION_TEST(KnownIssueTest, QueuedRunsDoNotDelayADrainThatNeedsARecomputation) {
   TestCluster cluster({6, 6, 1});

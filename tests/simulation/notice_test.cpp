@@ -155,6 +155,24 @@ SIMULATION_TEST(KnownIssueTest, AHostWithSpaceGetsARunningRunFromFullDisks) {
                           "has_exited_as_dispensable");
 }
 
+// departed-nodes-stay-awaited.
+SIMULATION_TEST(KnownIssueTest, DepartedNodesDoNotKeepALeavingNodeAfterARestartOfTheLeader) {
+  TestCluster cluster({6, 6, 1});
+  cluster.start_run();
+  request_cancellation(cluster, kRun);
+  cluster.run_for(5s);
+  give_notice(cluster, kFirstNodes);
+  check_handover(cluster, kFirstNodes, 2);
+  Server& coordinator = cluster.get_coordinators()[0];
+  cluster.stop_server(coordinator);
+  cluster.start_server(coordinator);
+  cluster.run_for(10s);
+  give_notice(cluster, {NodeId(2)}, 30s);
+  wait_for_exits(cluster, {NodeId(2)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_nodes()[2].has_exited_as_dispensable),
+                          "has_exited_as_dispensable");
+}
+
 SIMULATION_TEST(NoticeTest, NodesWaitForHostsThatRestart) {
   GrownCluster cluster(2);
   for (const int node : {2, 3}) cluster.stop_server(cluster.get_nodes()[node]);
