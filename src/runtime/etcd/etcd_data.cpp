@@ -95,6 +95,20 @@ bool has_etcd_data(const fs::path& data_directory) {
                              [](const std::string& name) { return name.ends_with(".wal"); });
 }
 
+bool is_etcd_log_empty(const fs::path& data_directory) {
+  std::ifstream log(data_directory / "member/wal/0000000000000000-0000000000000000.wal", std::ios::binary);
+  // A record is its little-endian size in 8 bytes, and its content, padded to a multiple of 8 bytes.
+  std::array<char, 8> header{};
+  // A new log has three records of under 256 bytes: a checksum, the IDs and an empty snapshot.
+  for (int record = 0; record < 3; ++record) {
+    if (!log.read(header.data(), header.size()) || header[0] == 0 || header[1] != 0) return false;
+    log.ignore((static_cast<unsigned char>(header[0]) + 7L) / 8 * 8);
+  }
+  header = {};
+  log.read(header.data(), header.size());
+  return !log.bad() && header == std::array<char, 8>{};
+}
+
 fs::file_time_type read_etcd_write_time(const fs::path& data_directory) {
   fs::file_time_type time = fs::file_time_type::min();
   // etcd may remove a file meanwhile, which then has the minimum time.

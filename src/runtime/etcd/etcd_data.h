@@ -6,7 +6,8 @@
 #include <string>
 #include <vector>
 
-// An etcd member's data directory. Throng reads none of etcd's files; it keeps a descriptor beside them.
+// An etcd member's data directory. Throng reads no values from etcd's files; it keeps a descriptor beside
+// them.
 
 namespace throng {
 
@@ -29,6 +30,10 @@ void write_etcd_descriptor(const std::filesystem::path& data_directory, const Et
 
 /// Whether a member has started in `data_directory`.
 bool has_etcd_data(const std::filesystem::path& data_directory);
+
+/// Whether etcd has created its log, but has stored no entry and no vote in it. etcd restarts from such a log
+/// without members, so it never calls an election.
+bool is_etcd_log_empty(const std::filesystem::path& data_directory);
 
 /// When the member last wrote to its log, or to a snapshot that it is receiving.
 std::filesystem::file_time_type read_etcd_write_time(const std::filesystem::path& data_directory);

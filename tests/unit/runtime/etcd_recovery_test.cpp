@@ -1,11 +1,21 @@
 // `throng etcd --recover`, restored backups, and the members that return after either.
 
+#include <sys/prctl.h>
+
 #include "unit/runtime/etcd_fixture.h"
 
 namespace throng {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// As after a kill before the first entry: keeps the records of the checksum, the IDs and a snapshot.
+void erase_log_entries(const fs::path& path) {
+  const Bytes start = get_system_file_system().open_file(path)->read_range(0, 256);
+  size_t size = 0;
+  for (int record = 0; record < 3; ++record) size += 8 + (start.at(size) + 7) / 8 * 8;
+  fs::resize_file(path, size);
+}
 
 TEST_F(EtcdTest, RecoversFromOneMemberOnlyWhenNoOtherRuns) {
   ASSERT_TRUE(write_value(std::nullopt, "archived value"));
@@ -199,12 +209,7 @@ TEST_F(EtcdTest, MemberThatMissedARecoveryRejoins) {
 
 TEST_F(EtcdTest, RemovedMemberWithAnEmptyLogRejoins) {
   kill_all_members();
-  // As after a join that ended before the first entry: the records of the checksum, the IDs and a snapshot.
-  const fs::path path = list_log_files(0).at(0);
-  const Bytes start = get_system_file_system().open_file(path)->read_range(0, 256);
-  size_t size = 0;
-  for (int record = 0; record < 3; ++record) size += 8 + (start.at(size) + 7) / 8 * 8;
-  fs::resize_file(path, size);
+  erase_log_entries(list_log_files(0).at(0));
   fs::remove(get_data_directory(0) / "member/snap/db");
   ASSERT_TRUE(recover_member(1));
   start_member(1);
@@ -261,15 +266,33 @@ class EtcdRestoreTest : public EtcdTest {
              fs::copy_options::recursive);
   }
 
+  /// Starts the member, and kills it when `is_ready` holds. The etcd of its trial start ends after it, and
+  /// holds the socket and the files until then.
+  void run_member_until(const EtcdMemberConfig& config, const std::function<bool()>& is_ready) {
+    const pid_t group = fork_process([&] {
+      ::setpgid(0, 0);
+      execute_etcd_member(config);
+    });
+    EXPECT_TRUE(wait_until(is_ready, kTimeout));
+    EXPECT_EQ(::prctl(PR_SET_CHILD_SUBREAPER, 1), 0);
+    ::kill(group, SIGKILL);
+    while (::waitpid(-group, nullptr, 0) > 0) continue;
+    EXPECT_EQ(::prctl(PR_SET_CHILD_SUBREAPER, 0), 0);
+  }
+
+  /// Runs the member until it publishes its token.
+  void run_member_alone(size_t index) {
+    const EtcdMemberConfig config = make_config(index);
+    run_member_until(config, [&] {
+      const std::optional<EtcdMemberView> view = EtcdPeers(config).fetch_view(index);
+      return view && !view->members.empty();
+    });
+  }
+
   /// Kills the member once it has moved its copy aside, and removes any log that it has written since.
   void interrupt_start(const EtcdMemberConfig& config) {
-    start_member(config);
-    ASSERT_TRUE(wait_until([&] { return fs::exists(config.data_directory / "member.replaced"); }, kTimeout));
-    kill_member(config.index);
-    // The member's etcd ends after it.
-    ASSERT_TRUE(wait_until([&] { return !EtcdPeers(config).fetch_view(config.index); }, kTimeout));
-    std::error_code error;
-    fs::remove_all(config.data_directory / "member", error);
+    run_member_until(config, [&] { return fs::exists(config.data_directory / "member.replaced"); });
+    fs::remove_all(config.data_directory / "member");
   }
 
   std::string get_store_id(size_t index) const {
@@ -290,13 +313,33 @@ TEST_F(EtcdRestoreTest, CopiesThatWereKilledWithoutALogFormAStore) {
 }
 
 TEST_F(EtcdRestoreTest, CopiesThatHaveStartedAloneFormOneStore) {
+  for (const size_t index : {0, 1}) run_member_alone(index);
+  for (const size_t index : {1, 0}) start_member(index);
+  EXPECT_TRUE(write_value(std::nullopt, "new"));
+}
+
+TEST_F(EtcdRestoreTest, CopiesThatWereKilledWithAnEmptyLogFormOneStore) {
   for (const size_t index : {0, 1}) {
-    start_member(index);
-    get_store_id(index);
-    kill_member(index);
+    run_member_alone(index);
+    erase_log_entries(list_log_files(index).at(0));
   }
   for (const size_t index : {1, 0}) start_member(index);
   EXPECT_TRUE(write_value(std::nullopt, "new"));
+}
+
+TEST_F(EtcdTest, ALogIsEmptyOnlyWithoutEntries) {
+  kill_all_members();
+  const fs::path path = list_log_files(0).at(0);
+  EXPECT_FALSE(is_etcd_log_empty(get_data_directory(0)));
+  erase_log_entries(path);
+  EXPECT_TRUE(is_etcd_log_empty(get_data_directory(0)));
+  // etcd preallocates the file.
+  fs::resize_file(path, 1 << 20);
+  EXPECT_TRUE(is_etcd_log_empty(get_data_directory(0)));
+  // A log without its first records is damaged.
+  fs::resize_file(path, 0);
+  fs::resize_file(path, 1 << 20);
+  EXPECT_FALSE(is_etcd_log_empty(get_data_directory(0)));
 }
 
 TEST_F(EtcdRestoreTest, ASecondRestoreOfAMajorityFormsAnotherStore) {
