@@ -6,6 +6,7 @@
 - **Cause:** etcd creates its log, and lists its members on the peer port, before it stores them as the first entries. Restarted from the empty log, it has no members.
   So it called no election, published no token, and did not adopt the token of another member. The kill that ends a trial start could leave such a log too.
 - **Fix:** A member that forms a successor discards an empty log, which holds no vote and no entry. A trial start continues until the log has an entry.
+  A start with `--bootstrap` had the same fault, and now moves an empty log aside.
 - **Rejected:** Discarding the log of a member that lists no members. A slow member lists none while it replays a log with votes and entries.
 - **Cost:** Throng now depends on the framing of the first four records of etcd's log.
-- **Tests:** `EtcdRestoreTest.CopiesThatWereKilledWithAnEmptyLogFormOneStore`, `EtcdTest.ALogIsEmptyOnlyWithoutEntries`.
+- **Tests:** `EtcdRestoreTest.CopiesThatWereKilledWithAnEmptyLogFormOneStore`, `EtcdTest.ALogIsEmptyOnlyWithoutEntries`, `EtcdTest.ABootstrapThatWasKilledWithEmptyLogsCanBeRepeated`.

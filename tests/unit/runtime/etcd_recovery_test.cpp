@@ -327,6 +327,13 @@ TEST_F(EtcdRestoreTest, CopiesThatWereKilledWithAnEmptyLogFormOneStore) {
   EXPECT_TRUE(write_value(std::nullopt, "new"));
 }
 
+TEST_F(EtcdTest, ABootstrapThatWasKilledWithEmptyLogsCanBeRepeated) {
+  kill_all_members();
+  for (size_t index = 0; index < kMemberCount; ++index) erase_log_entries(list_log_files(index).at(0));
+  for (size_t index = 0; index < kMemberCount; ++index) start_member(index, true);
+  EXPECT_TRUE(write_value(std::nullopt, "new"));
+}
+
 TEST_F(EtcdTest, ALogIsEmptyOnlyWithoutEntries) {
   kill_all_members();
   const fs::path path = list_log_files(0).at(0);
