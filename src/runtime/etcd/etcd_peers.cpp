@@ -132,7 +132,7 @@ std::optional<std::string> EtcdPeers::find_published_token(const std::string& pr
     if (offset == std::string::npos) continue;
     std::string token = name.substr(offset);
     const size_t running_count = std::ranges::count(views, view.store_id, &EtcdMemberView::store_id);
-    if (2 * running_count > view.members.size()) return token;
+    if (2 * running_count > config_.member_urls.size()) return token;
     least_token = std::min(least_token.value_or(token), token);
   }
   return least_token;

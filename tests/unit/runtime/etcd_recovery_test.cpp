@@ -1,7 +1,12 @@
 // `throng etcd --recover`, restored backups, and the members that return after either.
 
+#include <httplib.h>
 #include <sys/prctl.h>
 
+#include <atomic>
+#include <cstring>
+
+#include "runtime/etcd/etcd_address.h"
 #include "unit/runtime/etcd_fixture.h"
 
 namespace throng {
@@ -325,6 +330,42 @@ TEST_F(EtcdRestoreTest, CopiesThatWereKilledWithAnEmptyLogFormOneStore) {
   }
   for (const size_t index : {1, 0}) start_member(index);
   EXPECT_TRUE(write_value(std::nullopt, "new"));
+}
+
+TEST_F(EtcdRestoreTest, APartlyReplayedMemberListIsNoMajority) {
+  // A member sends two requests per check, and counts the members only after the first 500 ms.
+  constexpr int kRequestCount = 8;
+  constexpr auto kCountDelay = std::chrono::seconds(1);
+  const EtcdMemberConfig config = make_config(0);
+  const fs::path wrapper = get_data_directory(kMemberCount) / "etcd";
+  std::ofstream(wrapper) << "#!/bin/sh\n: > \"$0.started\"\nexec /bin/sleep 600\n";
+  fs::permissions(wrapper, fs::perms::owner_all);
+  const pid_t member = fork_process([&] {
+    ::setenv("PATH", wrapper.parent_path().c_str(), 1);
+    execute_etcd_member(config);
+  });
+  EXPECT_TRUE(wait_until([&] { return fs::exists(wrapper.string() + ".started"); }, kTimeout));
+
+  // The peer port of an etcd that has applied only its first entry.
+  const std::string peer_url = get_advertised_urls(config, 0).peer;
+  const Clock::time_point count_start_time = Clock::now() + kCountDelay;
+  std::atomic<int> request_count = 0;
+  httplib::Server peer_port;
+  peer_port.Get("/members", [&](const httplib::Request&, httplib::Response& response) {
+    if (Clock::now() > count_start_time) ++request_count;
+    response.set_content(fmt::format(R"([{{"id": 1, "peerURLs": ["{}"]}}])", peer_url), "application/json");
+  });
+  peer_port.set_address_family(AF_UNIX).set_keep_alive_max_count(1);
+  const std::string socket_path = get_peer_http_url(config, peer_url).substr(std::strlen("unix://"));
+  fs::remove(socket_path);
+  ASSERT_TRUE(peer_port.bind_to_port(socket_path, 1));
+  const std::jthread listener([&] { peer_port.listen_after_bind(); });
+  while (!peer_port.is_running()) std::this_thread::yield();
+  EXPECT_TRUE(wait_until([&] { return request_count >= kRequestCount; }, kTimeout));
+  EXPECT_TRUE(read_etcd_successor_token(config.data_directory));
+  ::kill(member, SIGKILL);
+  EXPECT_FALSE(has_process_succeeded(member));
+  peer_port.stop();
 }
 
 TEST_F(EtcdTest, ABootstrapThatWasKilledWithEmptyLogsCanBeRepeated) {
