@@ -16,6 +16,8 @@
 - **Fix.** `is_cut_along_polygon` recognises such bounds: at least three streets end on the outline inside them, the ways approach at least two sides, and the inner ends are many
   relative to the ends on the bounds and to the occupied corners of the box. The main roads on the outline then have exits.
 - **Rejected.** The share of the ends that reach the bounds, alone: in crops of Monaco and Porto Alegre it is about as high for circles as for squares on the coast.
+- **Second regression.** A village leaves all corners of its box empty, so any three dead ends made it a polygon. The inner ends must now also outnumber those on the bounds
+  (`ADeadEndOfAVillageIsNoExitAlthoughTheCornersOfItsBoundsAreEmpty`). The counts below predate this.
 - **Remainder.** The file does not contain the polygon, so this is an inference. Of the circles and diamonds from those maps that had lost exits, 43 of 48 have at least their former number again.
   1 of 72 squares is mistaken for a polygon, and has the false exits of F5.
   Minor streets that cross the polygon inside the box have no exits, as before.

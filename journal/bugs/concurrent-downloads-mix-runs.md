@@ -8,3 +8,4 @@
   On a network file system that keeps directory locks local, a download is not excluded from a directory that another machine is creating.
 - **Test:** `test_no_command_writes_to_a_directory_that_is_being_created`.
 - **Failed or rejected:** `run.lock` would make the directory non-empty before the check. The catalog cannot be created and locked in one step.
+- **Remainder:** `--output q/r/..` with an absent `q` is refused since the lock, probably because taking it creates `q/r`.

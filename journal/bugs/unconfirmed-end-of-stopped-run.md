@@ -7,3 +7,4 @@
 - **Cost:** meanwhile, a tick that really is past the end gets status 3, and so does the `digest` of a stopped run that lacks nothing. `digest` of an unfinished run makes a status request.
 - **Test:** `test_the_download_of_an_unfinished_run_waits_for_a_confirmed_status`.
 - **Failed or rejected:** refusing `digest` for every unconfirmed status would also refuse it for a moment after each cancellation.
+- **Regression, fixed:** that request failed at a `throng view` URL, which has no status route (`test_the_viewer_serves_the_digests_of_an_interrupted_run`).

@@ -29,7 +29,13 @@ struct InspectArguments {
 void check_stopped_run(const std::string& url) {
   const RunUrl run_url = parse_run_url(url);
   ClusterClient client(run_url.cluster_url);
-  const RunStatus status = client.get_run_status(parse_run_id(run_url.run_id));
+  RunStatus status;
+  try {
+    status = client.get_run_status(parse_run_id(run_url.run_id));
+  } catch (const InputError&) {
+    // `throng view` has only the read routes, and no nodes.
+    return;
+  }
   if (status.state >= RunState::kCancelled && !status.is_confirmed &&
       !client.get_status().awaited_nodes.empty()) {
     throw UnavailableError("run {} may have further ticks on the awaited nodes; see `throng cluster status`",

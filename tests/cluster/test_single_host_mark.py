@@ -5,7 +5,7 @@ import struct
 from pathlib import Path
 
 import pytest
-from throng_cli import run_throng
+from throng_cli import run_throng, serve_runs
 
 PREFIX_SIZE = 48
 
@@ -73,3 +73,9 @@ def test_a_mark_beyond_the_committed_count_is_shown_only_after_a_resume(
     run_throng("run", "--resume", run)
     assert [path.name for path in (run / "committed").iterdir()] == ["101"]
     assert run_throng("digest", run) == digests
+
+
+def test_the_viewer_serves_the_digests_of_an_interrupted_run(scenario: Path, tmp_path: Path) -> None:
+    digests = create_interrupted_run(scenario, tmp_path / "run")
+    with serve_runs(tmp_path / "run") as url:
+        assert run_throng("digest", f"{url}runs/a") == digests

@@ -186,8 +186,8 @@ class ExitChooser {
                                         box.max.x >= bounds.max.x, box.max.y >= bounds.max.y};
     if (inner_end_count < kMinPolygonEndCount || std::ranges::count(is_side_reached, true) < 2) return false;
     // A polygon leaves most corners of its box empty, so each occupied one is evidence of a cut along the
-    // box.
-    return 2 * inner_end_count > count_occupied_corners(features, bounds) * bounds_end_count;
+    // box. A village in a box leaves them empty too, so the inner ends must at least be the majority.
+    return 2 * inner_end_count > std::max(2, count_occupied_corners(features, bounds)) * bounds_end_count;
   }
 
   /// The nodes of those of `entries` that find_outer_ends accepts. Ways below `min_unsupported_rank` need

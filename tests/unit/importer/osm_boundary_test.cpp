@@ -128,6 +128,19 @@ TEST_F(OsmBoundaryTest, MainRoadsThatEndAtACoastAreNoExitsWhereTheTownFillsItsBo
   expect_exits(map, ends, format_bounds(-20, -300, 620, 620));
 }
 
+TEST_F(OsmBoundaryTest, ADeadEndOfAVillageIsNoExitAlthoughTheCornersOfItsBoundsAreEmpty) {
+  MapBuilder map;
+  for (const double x : {-300, -150, 0, 150, 300})
+    map.add_way({{x, 0}, {x, 150}, {x, 300}}, "highway=residential");
+  for (const double y : {0, 150, 300})
+    map.add_way({{-300, y}, {-150, y}, {0, y}, {150, y}, {300, y}}, "highway=residential");
+  for (const double x : {-150, 0}) map.add_way({{x, 300}, {x, 700}}, "highway=residential");
+  map.add_way({{300, 300}, {700, 300}}, "highway=residential");
+  for (const double y : {0, 150}) map.add_way({{-300, y}, {-400, y}}, "highway=residential");
+  map.add_way({{0, 0}, {0, -150}}, "highway=secondary");
+  expect_exits(map, {{-150, 599}, {0, 599}, {599, 300}}, format_bounds(-600, -500, 600, 600));
+}
+
 TEST_F(OsmBoundaryTest, MainRoadsLeaveAPolygonWhoseBoxIsTheBounds) {
   constexpr int kRadius = 4;
   constexpr double kOverhangM = 40;
