@@ -7,5 +7,5 @@
 - **Rejected:** Dropping the pending ticks. Their batch may already be on a disk, where a later leader would find it.
 - **Failed attempt:** Answering the cancellation only after the last commit. `throng run` ends its coordinator when it sees the state, so `cluster cancel` lost its answer.
 - **Cost:** After a cancellation, the cluster's status is unconfirmed for one commit, or while a fork copies its shared ticks.
-- **Remains:** A new leader confirms the count of a cancelled fork until it has loaded the fork's definition, although its predecessor may have left shared ticks to copy.
+- **Second fix:** A new leader confirmed the count of a cancelled fork until it had read the fork's definition, although its predecessor had left shared ticks to copy. The number of shared ticks is now [in the run's entry](D11-status-of-unloaded-run.md).
 - **Tests:** `CancellationTest`.

@@ -164,8 +164,8 @@ SIMULATION_TEST(RecoveryTest, ReportsNoFewerTicksWhileTheHistoryIsUnreachable) {
   cluster.block_links(sides[0], sides[1]);
   const Tick reported_count = cluster.get_checker().get_reported_tick_count(kRun);
   cluster.run_until("the other side recomputes the run", [&] {
-    const std::optional<RunStatus> status = cluster.find_run_status(kRun);
-    return status && status->agent_count > 0 && status->counters.recovery_count == 0 &&
+    const auto has_durable_ticks = [](const NodeStatus& node) { return node.durable_tick_count > 0; };
+    return std::ranges::any_of(cluster.get_status().nodes, has_durable_ticks) &&
            cluster.find_leader()->address != sides[0][0];
   });
   EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, reported_count);

@@ -33,6 +33,25 @@ Committer::Committer(Environment& environment, RunTable& run_table, std::filesys
       urgent_batches_(environment, kUrgentBatchInterval, [this] { append_batch(); }),
       scheduler_(environment) {
   history_->limit_committed_ticks(reported_tick_count_);
+  if (!has_current_history_summary(get_entry())) update_history_summary();
+}
+
+std::optional<wire::HistorySummary> Committer::summarize_history(Tick tick_count) const {
+  const History& history = get_history();
+  if (tick_count > history.get_known_tick_count()) return std::nullopt;
+  wire::HistorySummary summary;
+  summary.set_tick_count(tick_count);
+  if (tick_count > 0) summary.set_agent_count(history.get_summary(tick_count - 1, false).state.agent_count);
+  summary.set_cpu_seconds(history.get_counters().cpu_seconds);
+  summary.set_recovery_count(history.get_counters().recovery_count);
+  summary.set_split_count(history.get_counters().split_count);
+  summary.set_merge_count(history.get_counters().merge_count);
+  return summary;
+}
+
+void Committer::update_history_summary() {
+  if (const auto summary = summarize_history(get_entry().marked_tick_count()))
+    run_table_.set_history_summary(run_, *summary);
 }
 
 void Committer::begin_generation(Generation generation) {
@@ -93,6 +112,7 @@ void Committer::append_batch() {
 void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time) {
   appending_tick_count_ = 0;
   if (!batch.commits.empty()) run_table_.raise_marked_tick_count(run_, batch.commits.back().tick + 1);
+  update_history_summary();
   if (!batch.ticks.empty()) {
     const Tick tick_count = batch.ticks.back().tick + 1;
     if (batch.ticks.front().tick < durable_tick_count_) ++recomputed_batch_count_;

@@ -59,6 +59,8 @@ class Committer {
   void repeat_last_mark();
   /// The next batch stores the edits.
   RunCounters& edit_counters() { return counters_; }
+  /// Absent if the history has fewer than `tick_count` ticks.
+  std::optional<wire::HistorySummary> summarize_history(Tick tick_count) const;
   /// For a run without ticks. Each batch then advances the thinned ticks.
   void set_retention(const Retention& retention) { retention_ = retention; }
   const Retention& get_retention() const { return retention_; }
@@ -72,6 +74,7 @@ class Committer {
   }
 
  private:
+  void update_history_summary();
   void request_batch();
   void append_batch();
   void handle_durable_batch(const HistoryBatch& batch, Time start_time);

@@ -41,6 +41,12 @@ class RunArchive {
   const std::string& get_error() const { return error_; }
   /// Whether the disks may hold commit marks beyond the entry's marked count, which loading will then raise.
   bool may_have_unreported_marks() const;
+  /// At the marked count of `stored_entry`. Absent if neither that entry nor the loaded history has it.
+  std::optional<wire::HistorySummary> find_history_summary(const wire::RunEntry& stored_entry) const;
+  /// Whether that summary and the spec's are known, so that a status shows no defaults.
+  bool has_summaries(const wire::RunEntry& stored_entry) const;
+  /// Whether the run is not loaded, and is not known to lack anything for that.
+  bool is_loading() const { return !is_loaded() && error_.empty() && !source_.get_blocker(); }
   /// Whether the run is stored as cancelled or failed, while ticks from before that are still being
   /// committed. With `is_recomputing`, its pending ticks replace committed ones.
   bool is_committing_after_end(bool is_recomputing) const;

@@ -42,6 +42,7 @@ void RunSource::load_spec() {
     }
     lineage_.MergeFrom(spec_.ancestors());
     has_spec_ = true;
+    run_table_.set_spec_summary(lineage_[0], spec_);
     set_blocker({});
     handle_spec_();
   }));
@@ -143,7 +144,10 @@ void RunSource::update_manifest(const wire::RunEntry& stored_entry, uint32_t lis
   entry.clear_is_blocked();
   entry.clear_checkpoint_tick();
   entry.clear_are_forks_referenced();
-  if (!is_final) entry.clear_error();
+  if (!is_final) {
+    entry.clear_error();
+    entry.clear_history_summary();
+  }
   if (replicator_) return replicator_->set_manifest(std::move(manifest));
   replicator_.emplace(environment_, node_client_, std::move(manifest),
                       [this](const wire::StoreManifestResponse& answer) {

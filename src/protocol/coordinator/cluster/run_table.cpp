@@ -43,6 +43,16 @@ void check_stored_spec(RunId run, const std::string& value, const std::string& d
 
 }  // namespace
 
+wire::SpecSummary summarize_spec(const wire::RunSpec& spec) {
+  wire::SpecSummary summary;
+  summary.set_name(spec.name());
+  summary.set_owner(spec.owner());
+  summary.set_submit_unix_time_us(spec.submit_unix_time_us());
+  summary.set_priority(spec.priority());
+  summary.set_shared_tick_count(spec.shared_tick_count());
+  return summary;
+}
+
 const wire::RunEntry* RunTable::find_entry(RunId run) const {
   return find_run(get_entries(), run);
 }

@@ -24,6 +24,13 @@ inline bool is_running(const wire::RunEntry& entry) {
   return get_run_state(entry) == RunState::kRunning && !entry.is_deleted();
 }
 
+/// Whether RunEntry.history_summary describes the entry's marked ticks.
+inline bool has_current_history_summary(const wire::RunEntry& entry) {
+  return entry.history_summary().tick_count() == entry.marked_tick_count();
+}
+
+wire::SpecSummary summarize_spec(const wire::RunSpec& spec);
+
 /// The only editor of what the metadata store holds besides the leader's identity: the run list, the known
 /// and draining nodes, and each run's key. Only the leader may edit (docs/protocol.md#the-run-table).
 class RunTable {
@@ -92,6 +99,12 @@ class RunTable {
   /// Neither count ever falls.
   void raise_watermark(RunId run, Tick tick_count);
   void raise_marked_tick_count(RunId run, Tick tick_count);
+  void set_spec_summary(RunId run, const wire::RunSpec& spec) {
+    *edit_entry(run).mutable_spec_summary() = summarize_spec(spec);
+  }
+  void set_history_summary(RunId run, const wire::HistorySummary& summary) {
+    *edit_entry(run).mutable_history_summary() = summary;
+  }
   void set_catalog_hash(RunId run, const Hash128& hash);
   void set_checkpoint_tick(RunId run, Tick tick) { edit_entry(run).set_checkpoint_tick(tick); }
   void set_min_node_count_reached(RunId run) { edit_entry(run).set_is_min_node_count_reached(true); }

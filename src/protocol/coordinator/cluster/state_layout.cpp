@@ -81,6 +81,7 @@ std::optional<wire::ClusterState> StateLayout::decode_state(const MetadataStore:
       entry.set_watermark_tick_count(counts->watermark_tick_count());
       entry.set_marked_tick_count(counts->marked_tick_count());
       entry.set_checkpoint_tick(counts->checkpoint_tick());
+      *entry.mutable_history_summary() = counts->history_summary();
     }
     *state.add_runs() = std::move(entry);
   }
@@ -107,6 +108,7 @@ StateLayout::Update StateLayout::encode_state(const wire::ClusterState& state) {
       counts.set_watermark_tick_count(entry.watermark_tick_count());
       counts.set_marked_tick_count(entry.marked_tick_count());
       counts.set_checkpoint_tick(entry.checkpoint_tick());
+      counts.set_allocated_history_summary(entry.release_history_summary());
       entry.clear_watermark_tick_count();
       entry.clear_marked_tick_count();
       entry.clear_checkpoint_tick();

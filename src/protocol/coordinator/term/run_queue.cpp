@@ -298,7 +298,7 @@ bool RunQueue::has_merged_all_nodes() const {
     // A run may have been cancelled before the nodes with its history answered.
     if (get_run_state(archive.get_entry()) == RunState::kFinished) return false;
     return archive.is_loaded() ? archive.is_searching_for_batches() || archive.may_lack_marks()
-                               : archive.get_error().empty() && !archive.get_source().get_blocker();
+                               : archive.is_loading();
   };
   const NodeRegistry& registry = sweeper_.get_registry();
   return !sweeper_.is_pending() && !registry.may_span_two_hosts(registry.list_absent_nodes()) &&
@@ -308,18 +308,22 @@ bool RunQueue::has_merged_all_nodes() const {
 RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
   RunStatus status{get_run_id(entry), get_run_state(entry), entry.marked_tick_count(), entry.error()};
   RunArchive& archive = *archives_.at(status.run);
-  status.labels = {archive.get_spec().name(), archive.get_spec().owner()};
-  status.submit_unix_time_us = archive.get_spec().submit_unix_time_us();
-  status.priority = archive.get_spec().priority();
+  const wire::SpecSummary& spec = archive.get_entry().spec_summary();
+  status.labels = {spec.name(), spec.owner()};
+  status.submit_unix_time_us = spec.submit_unix_time_us();
+  status.priority = spec.priority();
+  if (const std::optional<wire::HistorySummary> history = archive.find_history_summary(entry)) {
+    status.agent_count = history->agent_count();
+    status.counters = {history->cpu_seconds(), history->recovery_count(), history->split_count(),
+                       history->merge_count()};
+  }
+  status.is_confirmed =
+      archive.has_summaries(entry) && !archive.is_committing_after_end(run_scheduler_.is_scheduled(status.run));
   if (!archive.is_loaded()) {
     status.set_wait(archive.get_loading_step());
     status.is_recovering = status.state == RunState::kRunning && entry.watermark_tick_count() > 0;
     return status;
   }
-  const History& history = archive.get_history();
-  const Tick tick_count = history.get_committed_tick_count();
-  status.counters = history.get_counters();
-  if (tick_count > 0) status.agent_count = history.get_summary(tick_count - 1).state.agent_count;
   run_scheduler_.describe_run(status);
   if (const std::optional<Wait>& blocker = archive.get_source().get_blocker()) status.set_wait(*blocker);
   if (status.state <= RunState::kRunning && !has_own_model(entry))
@@ -342,7 +346,10 @@ bool RunQueue::awaits_last_commit(RunId run) const {
 
 void RunQueue::describe_cluster(ClusterStatus& status) const {
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
-    if (!entry.is_deleted()) status.runs.push_back(describe_run(entry));
+    if (entry.is_deleted()) continue;
+    status.runs.push_back(describe_run(entry));
+    const RunArchive& archive = *archives_.at(get_run_id(entry));
+    status.is_confirmed &= !archive.is_loading() || archive.has_summaries(entry);
   }
   status.unlisted_run_count = sweeper_.get_unlisted_runs().size();
   status.removal_blockers = list_removal_blockers(sweeper_);
@@ -362,10 +369,7 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
     if (sweeper_.get_registry().may_span_two_hosts(nodes))
       status.awaited_nodes.assign(nodes.begin(), nodes.end());
   }
-  for (RunStatus& run : status.runs) {
-    run.is_confirmed = status.is_confirmed &&
-                       !archives_.at(run.run)->is_committing_after_end(run_scheduler_.is_scheduled(run.run));
-  }
+  for (RunStatus& run : status.runs) run.is_confirmed &= status.is_confirmed;
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     const bool is_drained = std::ranges::binary_search(status.drained_nodes, id);
     NodeStatus& node = status.nodes.emplace_back(NodeStatus{

@@ -334,6 +334,7 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       // A run that the nodes already hold may be of an earlier release.
       entry.set_are_forks_referenced(spec.has_run_directory() ||
                                      !queue.get_sweeper().is_reported(request.run));
+      *entry.mutable_spec_summary() = summarize_spec(spec);
       run_table.add_run(entry, queue.find_next_run(request.run));
       queue.update_runs();
     }
