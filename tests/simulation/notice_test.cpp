@@ -155,8 +155,7 @@ SIMULATION_TEST(KnownIssueTest, AHostWithSpaceGetsARunningRunFromFullDisks) {
                           "has_exited_as_dispensable");
 }
 
-// departed-nodes-stay-awaited.
-SIMULATION_TEST(KnownIssueTest, DepartedNodesDoNotKeepALeavingNodeAfterARestartOfTheLeader) {
+SIMULATION_TEST(NoticeTest, DepartedNodesDoNotKeepALeavingNodeAfterARestartOfTheLeader) {
   TestCluster cluster({6, 6, 1});
   cluster.start_run();
   request_cancellation(cluster, kRun);
@@ -169,8 +168,43 @@ SIMULATION_TEST(KnownIssueTest, DepartedNodesDoNotKeepALeavingNodeAfterARestartO
   cluster.run_for(10s);
   give_notice(cluster, {NodeId(2)}, 30s);
   wait_for_exits(cluster, {NodeId(2)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_nodes()[2].has_exited_as_dispensable),
-                          "has_exited_as_dispensable");
+  EXPECT_TRUE(cluster.get_nodes()[2].has_exited_as_dispensable);
+}
+
+SIMULATION_TEST(NoticeTest, NoSuccessorAwaitsDepartedNodes) {
+  for (const bool is_store_lost : {false, true}) {
+    TestCluster cluster({6, 6, 2});
+    cluster.options.ticks_per_second = 2;
+    cluster.options.initial_node_count = 4;
+    cluster.start_run(10);
+    remove_with_notice(cluster, kFirstNodes);
+    // The standby has the departed nodes as members.
+    cluster.stop_server(*cluster.find_leader());
+    cluster.run_for(5s);
+    cluster.forget_run(kRun);
+    restore_metadata(cluster, is_store_lost ? MetadataStore::Values() : cluster.get_system().metadata,
+                     {&cluster.get_nodes()[0], &cluster.get_nodes()[1]});
+    EXPECT_TRUE(cluster.get_status().is_confirmed);
+  }
+}
+
+SIMULATION_TEST(NoticeTest, DepartedNodesThatHaveReturnedAreAwaitedAlsoAfterARestoreOfTheStore) {
+  TestCluster cluster({6, 6, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  remove_with_notice(cluster, kFirstNodes);
+  const auto backup = cluster.get_system().metadata;
+  for (const NodeId node : kFirstNodes) cluster.start_server(cluster.get_nodes()[node]);
+  cluster.run_for(3s);
+  restore_metadata(cluster, backup, {&cluster.get_nodes()[0], &cluster.get_nodes()[1]});
+  EXPECT_EQ(cluster.get_status().awaited_nodes, kFirstNodes);
+}
+
+SIMULATION_TEST(NoticeTest, DepartedNodesWithSecondCopiesStayExpected) {
+  GrownCluster cluster(1);
+  remove_with_notice(cluster, kFirstNodes);
+  cluster.run_for(3s);
+  EXPECT_THAT(read_cluster_state(cluster).expired_nodes(), testing::IsEmpty());
 }
 
 SIMULATION_TEST(NoticeTest, NodesWaitForHostsThatRestart) {

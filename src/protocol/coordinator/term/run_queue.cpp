@@ -75,8 +75,7 @@ void RunQueue::update_runs() {
   update_archives();
   const uint64_t version = node_client_.get_membership().get_version();
   if (std::exchange(membership_version_, version) != version) {
-    for (const auto& [id, member] : node_client_.get_membership().get_members())
-      run_table_.add_known_node(id);
+    sweeper_.get_registry().add_members();
     for (const auto& [run, archive] : archives_) archive->handle_membership_change();
   }
   schedule_runs();
@@ -317,8 +316,8 @@ RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {
     status.counters = {history->cpu_seconds(), history->recovery_count(), history->split_count(),
                        history->merge_count()};
   }
-  status.is_confirmed =
-      archive.has_summaries(entry) && !archive.is_committing_after_end(run_scheduler_.is_scheduled(status.run));
+  status.is_confirmed = archive.has_summaries(entry) &&
+                        !archive.is_committing_after_end(run_scheduler_.is_scheduled(status.run));
   if (!archive.is_loaded()) {
     status.set_wait(archive.get_loading_step());
     status.is_recovering = status.state == RunState::kRunning && entry.watermark_tick_count() > 0;
