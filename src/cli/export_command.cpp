@@ -112,6 +112,7 @@ void write_trajectories(const Catalog& catalog, const AgentSelection& selection,
 
 void run_export_command(const ExportArguments& arguments) {
   const auto reader = open_run(arguments.run);
+  if (!arguments.last_tick) check_stopped_run(arguments.run, *reader);
   const Catalog& catalog = reader->get_catalog();
   const AgentSelection selection(*reader, arguments.box, arguments.level_id);
   if (arguments.first_tick > arguments.last_tick.value_or(kNoTick)) {

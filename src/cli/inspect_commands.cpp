@@ -9,7 +9,6 @@
 #include "query/csv.h"
 #include "query/run_statistics.h"
 #include "runtime/http/api_json.h"
-#include "runtime/http/cluster_client.h"
 #include "runtime/open_run.h"
 #include "shard/region_population.h"
 
@@ -24,27 +23,8 @@ struct InspectArguments {
   std::optional<ScenarioBox> box;
 };
 
-/// Throws UnavailableError if the run at `url` has stopped and awaited nodes may hold further ticks of it.
-/// The list of its digests would pass for complete.
-void check_stopped_run(const std::string& url) {
-  const RunUrl run_url = parse_run_url(url);
-  ClusterClient client(run_url.cluster_url);
-  RunStatus status;
-  try {
-    status = client.get_run_status(parse_run_id(run_url.run_id));
-  } catch (const InputError&) {
-    // `throng view` has only the read routes, and no nodes.
-    return;
-  }
-  if (status.state >= RunState::kCancelled && !status.is_confirmed &&
-      !client.get_status().awaited_nodes.empty()) {
-    throw UnavailableError("run {} may have further ticks on the awaited nodes; see `throng cluster status`",
-                           run_url.run_id);
-  }
-}
-
 void print_digests(RunReader& reader, const InspectArguments& arguments) {
-  if (is_run_url(arguments.run) && !reader.get_progress().is_finished) check_stopped_run(arguments.run);
+  check_stopped_run(arguments.run, reader);
   std::string text = "tick,agent_count,birth_count,removal_count,digest\n";
   uint64_t birth_count = 0;
   uint64_t removal_count = 0;
@@ -107,7 +87,8 @@ void print_regions(RunReader& reader, const InspectArguments& arguments) {
   }
 }
 
-void print_statistics(RunReader& reader, const InspectArguments& /*arguments*/) {
+void print_statistics(RunReader& reader, const InspectArguments& arguments) {
+  check_stopped_run(arguments.run, reader);
   fmt::print("{}\n", collect_run_statistics(reader).dump());
 }
 

@@ -46,6 +46,7 @@ void write_result(const ReportArguments& arguments, const std::string& text) {
 std::pair<std::unique_ptr<RunReader>, EvacuationReport> read_run(const std::string& run) {
   const bool is_live = read_run_activity(run).is_live;
   std::unique_ptr<RunReader> reader = open_run(run);
+  check_stopped_run(run, *reader);
   EvacuationReport report = build_evacuation_report(*reader);
   report.is_live = is_live;
   return {std::move(reader), std::move(report)};

@@ -153,6 +153,24 @@ std::shared_ptr<const World> open_run_world(const std::string& run, const RunDef
   return open_directory_world(run, definition);
 }
 
+void check_stopped_run(const std::string& run, RunReader& reader) {
+  if (!is_run_url(run) || reader.get_progress().is_finished) return;
+  const RunUrl run_url = parse_run_url(run);
+  ClusterClient client(run_url.cluster_url);
+  RunStatus status;
+  try {
+    status = client.get_run_status(parse_run_id(run_url.run_id));
+  } catch (const InputError&) {
+    // `throng view` has only the read routes, and no nodes.
+    return;
+  }
+  if (status.state >= RunState::kCancelled && !status.is_confirmed &&
+      !client.get_status().awaited_nodes.empty()) {
+    throw UnavailableError("run {} may have further ticks on the awaited nodes; see `throng cluster status`",
+                           run_url.run_id);
+  }
+}
+
 RunActivity read_run_activity(const std::string& run) {
   if (!is_run_url(run)) {
     const bool is_live = is_file_locked(get_run_lock_path(run));

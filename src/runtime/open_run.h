@@ -15,6 +15,10 @@ bool is_run_url(const std::string& run);
 /// credentials directory that the environment variable THRONG_CREDENTIALS names.
 std::unique_ptr<RunReader> open_run(const std::string& run);
 
+/// Throws UnavailableError if `run` has stopped and awaited nodes may hold further ticks of it. Call it
+/// before reading all ticks from `reader`, because those would pass for the complete run.
+void check_stopped_run(const std::string& run, RunReader& reader);
+
 struct RunActivity {
   /// Whether a process computes the run in a directory, or a cluster has it queued or running.
   bool is_live = false;

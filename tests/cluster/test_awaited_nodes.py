@@ -53,7 +53,9 @@ def test_the_download_of_an_unfinished_run_waits_for_a_confirmed_status(tmp_path
         wait_until(lambda: cluster.get_status().get("awaited_nodes") == [2, 3])
         # The awaited nodes may hold further ticks, so the run has no end yet.
         late_commands = [("read", run, "--tick", 1000), ("fork", run, "--tick", 1000)]
-        for arguments in (*late_commands, ("digest", run)):
+        whole_run_commands = [("digest", run), ("stats", run), ("report", run), ("compare", run, run)]
+        whole_run_commands.append(("export", run, "--format", "csv", "--output", tmp_path / "export.csv"))
+        for arguments in late_commands + whole_run_commands:
             result = call_throng(*arguments)
             assert result.returncode == EXIT_UNAVAILABLE, (arguments, result.stderr)
         command = make_command("cluster", "download", run, "--output", tmp_path / "download")
