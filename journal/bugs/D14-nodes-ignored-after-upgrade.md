@@ -1,7 +1,11 @@
-# D14: after an upgrade or a restore, the leader ignores nodes with data (open)
+# D14: after an upgrade or a restore, the leader ignored nodes with data
 
 - **Found by:** the operations tester (a model).
-- **How it shows:** After the restore of a backup without a cluster ID, nodes that were added since are ignored, and their runs denied. In an upgrade from e060ed5, all nodes with runs are ignored if an empty node starts 5 s earlier.
-- **Cause:** In `ClusterFence::choose_cluster_id`, nodes without an ID outvote those with one. `adopt_cluster_id` takes a cluster for new if no node has reported data, although etcd lists runs.
-- **Fix:** none was attempted.
-- **Test:** `KnownIssueTest.NodesAddedAfterABackupWithoutAClusterIdRegisterAfterItsRestore` and `AnUpgradeAdmitsNodesWithDataThatStartAfterAnEmptyNode`, expected to fail.
+- **How it showed:** After the restore of a backup without a cluster ID, nodes that were added since were ignored, and their runs denied. In an upgrade from e060ed5, all nodes with runs were ignored if an empty node started 5 s earlier.
+- **Cause:** The restored nodes outvoted the added ones, so the leader drew a second random ID. And `adopt_cluster_id` took a cluster for new if no node had reported data, although etcd listed runs of an earlier release.
+- **Fix:** The ID is a hash of the first run's ID and submission time, so a second upgrade of the same store derives the same one, whenever the added nodes start. A cluster is new only if all its runs were submitted to it.
+  A store with runs and no ID may be a backup too, so its first leader awaits the expected nodes.
+- **Rejected:** Letting any node with an ID outvote those without. One misconfigured node would then merge an upgraded cluster with its own, and a late node would still be ignored.
+- **Cost:** After an upgrade, the status is unconfirmed until the nodes of all hosts but one have reported. Copies of one cluster of an earlier release get the same ID, as copies of an upgraded one have.
+- **Remains:** The IDs differ if release ea1c0f74 drew the first one, or if the backup's first run was deleted before the upgrade.
+- **Tests:** `DerivedClusterIdTest`. `KnownIssueTest.NodesWithARandomClusterIdRegisterAfterTheRestoreOfABackupWithoutOne` shows the remainder, and is expected to fail.

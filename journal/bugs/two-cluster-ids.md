@@ -1,4 +1,4 @@
-# A new cluster can draw two IDs (open)
+# A new cluster could draw two IDs
 
 - **Found by:** the simulator, with seed 5729. Unrelated changes have since shifted that seed's events, so it passes although nothing was fixed.
 - **How it showed:** Node 0 was ignored as foreign for ever, so the files of a deleted run were never removed.
@@ -36,4 +36,8 @@
 | Nodes store only an ID that etcd has adopted | The same loss of etcd can follow the adoption |
 | Wait for all known nodes before an offer | An empty store knows none, and a node that never returns would leave the cluster without an ID |
 
-`KnownIssueTest.ANodeThatTookTheProposedIdBeforeALossOfTheStoreRegistersAgain` shows the bug, and is expected to fail.
+**The fix in use** needs no file: the ID is [a hash of the first run](D14-nodes-ignored-after-upgrade.md), which the next leader lists again from its manifest. The hash is proposed only after the wait for registrations,
+so the flaw of the first attempt does not arise. The test is `DerivedClusterIdTest.ANodeThatTookTheProposedIdBeforeALossOfTheStoreRegistersAgain`.
+
+**It leaves** a cluster whose first run is deleted or has no reachable manifest at that moment, or whose first change is a drain, if another run is then submitted while all nodes with the ID are down.
+Nothing reachable names that ID, so the case is undecidable.

@@ -315,8 +315,8 @@ void add_foreign_drain_list(TestCluster& cluster, const Bytes& foreign_file,
 
 Bytes make_foreign_drain_file() {
   TestCluster other({3, 3, 1});
-  // The clusters of a test have one seed, and would draw the same ID.
-  other.get_system().random = Random(77);
+  // The clusters of a test have one clock, and would derive the same ID from their first runs.
+  other.run_for(1s);
   other.start_run();
   other.finish_run();
   EXPECT_EQ(request_drain(other, NodeId{0}), "");

@@ -5,6 +5,12 @@
 #include "protocol/common/timing.h"
 
 namespace throng {
+namespace {
+
+/// After the election. The definition of a run of an earlier release may be lost.
+constexpr Duration kSpecSummaryTimeout = std::chrono::seconds(10);
+
+}  // namespace
 
 ClusterFence::ClusterFence(Environment& environment, const CoordinatorConfig& config, Messenger& messenger,
                            Leadership& leadership, RunTable& run_table)
@@ -108,8 +114,26 @@ void ClusterFence::choose_cluster_id() {
   if (cluster_id != 0) return adopt_cluster_id(cluster_id);
   if (followed_cluster_id_ != 0) return adopt_cluster_id(followed_cluster_id_);
   // Until the cluster stores something, a node that returns late may still bring the ID.
-  if (!is_transient_ && (!run_table_.get_entries().empty() || run_table_.get_drain_version() != 0))
-    messenger_.set_proposed_cluster_id(leadership_.get_state().proposed_cluster_id());
+  if (is_transient_ || (run_table_.get_entries().empty() && run_table_.get_drain_version() == 0)) return;
+  const wire::ClusterState& state = leadership_.get_state();
+  if (!state.is_cluster_id_offered()) {
+    const std::optional<uint64_t> proposal = derive_cluster_id();
+    if (!proposal) return;
+    leadership_.offer_cluster_id(*proposal);
+  }
+  messenger_.set_proposed_cluster_id(state.proposed_cluster_id());
+}
+
+std::optional<uint64_t> ClusterFence::derive_cluster_id() const {
+  // A successor derives the same ID only from stored entries.
+  if (run_table_.get_stored_entries().empty() && !run_table_.get_entries().empty()) return std::nullopt;
+  for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
+    if (entry.has_spec_summary())
+      return mix_bits(mix_bits(get_run_id(entry)) + entry.spec_summary().submit_unix_time_us()) | 1;
+    if (!entry.is_deleted() && environment_.get_time() < election_time_ + kSpecSummaryTimeout)
+      return std::nullopt;
+  }
+  return leadership_.get_state().proposed_cluster_id();
 }
 
 void ClusterFence::adopt_cluster_id(uint64_t cluster_id) {
@@ -118,7 +142,10 @@ void ClusterFence::adopt_cluster_id(uint64_t cluster_id) {
   for (const auto& [node, reported_id] : reported_ids_) {
     if (reported_id == cluster_id) run_table_.add_known_node(node);
   }
-  leadership_.assign_cluster_id(cluster_id, reported_ids_.empty());
+  // Only a run that nodes held before it was listed, as one of an earlier release, lacks the references.
+  leadership_.assign_cluster_id(
+      cluster_id, reported_ids_.empty() &&
+                      std::ranges::all_of(run_table_.get_entries(), &wire::RunEntry::are_forks_referenced));
   store_identity(cluster_id);
   messenger_.set_cluster_id(cluster_id);
 }

@@ -29,6 +29,9 @@ class ClusterFence {
   /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or else
   /// `followed_cluster_id_`, or offers them the proposed one.
   void choose_cluster_id();
+  /// A hash of the first run, so that the cluster gets the same ID again if the metadata store loses it.
+  /// Without such a run it is the random proposal. Absent until the store has the run's spec summary.
+  std::optional<uint64_t> derive_cluster_id() const;
   void adopt_cluster_id(uint64_t cluster_id);
   void store_identity(uint64_t cluster_id);
 

@@ -171,7 +171,8 @@ void Leadership::begin_term() {
       state_.cluster_id() != get_cluster_id() || observed_generation_ > state_.last_generation();
   if (is_behind || !has_seen_write_) raise_incarnation();
   // A restore within one term leaves no trace in the numbers.
-  if (is_behind || (!has_seen_write_ && state_.cluster_id() != 0)) state_.set_may_lack_writes(true);
+  const bool may_be_restored = state_.cluster_id() != 0 || (!config_.is_transient && !state_.runs().empty());
+  if (is_behind || (!has_seen_write_ && may_be_restored)) state_.set_may_lack_writes(true);
   if (state_.cluster_id() == 0 && state_.known_nodes().empty()) state_.set_admits_unknown_directories(true);
   state_.set_cluster_id(get_cluster_id());
   if (state_.cluster_id() == 0 && state_.proposed_cluster_id() == 0)

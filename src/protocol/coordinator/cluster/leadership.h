@@ -59,7 +59,12 @@ class Leadership {
   uint64_t get_cluster_id() const { return own_cluster_id_ != 0 ? own_cluster_id_ : state_.cluster_id(); }
   /// This process neither leads nor follows a store with another ID.
   void set_own_cluster_id(uint64_t cluster_id) { own_cluster_id_ = cluster_id; }
-  /// For the leader of a store without an ID. If `is_new_cluster`, no node has started with data.
+  /// For the leader of a store without an ID: makes the proposal final. The next write stores it.
+  void offer_cluster_id(uint64_t cluster_id) {
+    state_.set_proposed_cluster_id(cluster_id);
+    state_.set_is_cluster_id_offered(true);
+  }
+  /// For the leader of a store without an ID. If `is_new_cluster`, no node has data from before the store.
   void assign_cluster_id(uint64_t cluster_id, bool is_new_cluster);
 
   /// Whether this process has lately lacked the memory for a run. That lasts long enough for each other

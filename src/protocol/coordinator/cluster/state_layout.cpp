@@ -10,6 +10,9 @@ constexpr const char* kListedRunPrefix = "state/runs/";
 /// Between the positions of appended runs, so that an insertion rewrites no other key.
 constexpr uint64_t kPositionStride = 1 << 16;
 
+/// The `host_count` of a head that has a LeaderFitness. No standby reaches twice as many hosts.
+constexpr uint32_t kMaskedHostCount = 1 << 30;
+
 uint64_t parse_list_checksum(const MetadataStore::Value& head) {
   wire::ClusterState state;
   return state.ParseFromString(head.value_or("")) ? state.list_checksum() : 0;
@@ -34,6 +37,43 @@ void swap_node_lists(wire::ClusterState& first, wire::ClusterState& second) {
   first.mutable_draining_nodes()->Swap(second.mutable_draining_nodes());
   first.mutable_unfinished_drains()->Swap(second.mutable_unfinished_drains());
   first.mutable_expired_nodes()->Swap(second.mutable_expired_nodes());
+}
+
+/// A coordinator of an earlier release reaches none of this release's nodes, and may see no runs in the
+/// head. So the fields that it reads describe the fittest possible leader.
+void mask_fitness(wire::ClusterState& head) {
+  wire::LeaderFitness& fitness = *head.mutable_fitness();
+  fitness.set_host_count(head.host_count());
+  fitness.mutable_halted_nodes()->Swap(head.mutable_halted_nodes());
+  fitness.set_lacks_running_model(head.lacks_running_model());
+  head.set_host_count(kMaskedHostCount);
+  head.clear_lacks_running_model();
+}
+
+void unmask_fitness(wire::ClusterState& head) {
+  if (!head.has_fitness()) return;
+  // Otherwise an earlier release leads, and has kept the field. It yields to any standby with two hosts.
+  if (head.host_count() != kMaskedHostCount) head.clear_fitness();
+  head.set_host_count(head.fitness().host_count());
+  *head.mutable_halted_nodes() = head.fitness().halted_nodes();
+  head.set_lacks_running_model(head.fitness().lacks_running_model());
+  head.clear_fitness();
+}
+
+/// Merges an entry that a release without the other keys has added to the head, possibly by a recovery.
+void merge_head_entry(const wire::RunEntry& head_entry, wire::ClusterState& state) {
+  if (head_entry.lineage().empty()) return;
+  const auto entry = std::ranges::find(*state.mutable_runs(), head_entry.lineage(0),
+                                       [](const wire::RunEntry& other) { return other.lineage(0); });
+  if (entry == state.mutable_runs()->end()) return void(*state.add_runs() = head_entry);
+  entry->set_is_deleted(entry->is_deleted() || head_entry.is_deleted());
+  if (static_cast<RunState>(entry->state()) <= RunState::kRunning || entry->is_blocked()) {
+    entry->set_state(head_entry.state());
+    entry->set_error(head_entry.error());
+    entry->set_is_blocked(head_entry.is_blocked());
+  }
+  entry->set_watermark_tick_count(std::max(entry->watermark_tick_count(), head_entry.watermark_tick_count()));
+  entry->set_marked_tick_count(std::max(entry->marked_tick_count(), head_entry.marked_tick_count()));
 }
 
 MetadataStore::Writes list_differences(const MetadataStore::Values& previous,
@@ -66,6 +106,9 @@ std::optional<wire::ClusterState> StateLayout::decode_state(const MetadataStore:
   wire::ClusterState state;
   if (!state.ParseFromString(head.value_or(""))) return std::nullopt;
   if (state.list_checksum() == 0) return state;
+  unmask_fitness(state);
+  google::protobuf::RepeatedPtrField<wire::RunEntry> head_entries;
+  head_entries.Swap(state.mutable_runs());
   if (state.list_checksum() != compute_list_checksum(values_)) state.set_may_lack_writes(true);
   if (wire::ClusterState lists;
       values_.contains(kNodeListsKey) && lists.ParseFromString(values_.at(kNodeListsKey)))
@@ -85,6 +128,7 @@ std::optional<wire::ClusterState> StateLayout::decode_state(const MetadataStore:
     }
     *state.add_runs() = std::move(entry);
   }
+  for (const wire::RunEntry& entry : head_entries) merge_head_entry(entry, state);
   state.clear_running_counts();
   state.clear_list_checksum();
   return state;
@@ -124,6 +168,7 @@ StateLayout::Update StateLayout::encode_state(const wire::ClusterState& state) {
     values[fmt::format("{}{:016x}", kListedRunPrefix, run)] = listed.SerializeAsString();
   }
   head.clear_runs();
+  mask_fitness(head);
   list_checksum_ = compute_list_checksum(values);
   head.set_list_checksum(list_checksum_);
   Update update{head.SerializeAsString(), list_differences(values_, values)};
