@@ -1,11 +1,10 @@
-#include "simulation/cluster_fixture.h"
+#include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr RunId kRun = TestCluster::kRun;
 constexpr RunId kSecondRun = 2;
 
 SIMULATION_TEST(NodeHandoverTest, QuickDrainsBesideTwoRunsEndWithoutARecovery) {
@@ -103,6 +102,47 @@ SIMULATION_TEST(NodeHandoverTest, ANewLeaderDrainsADeadNodeButNoUnknownOne) {
   };
   EXPECT_EQ(request_drain(NodeId{2}), "");
   EXPECT_THAT(request_drain(NodeId{3}), testing::HasSubstr("no node 3"));
+}
+
+SIMULATION_TEST(NodeHandoverTest, EachDrainEndsWhileTwoRunsShareFiveNodesOfThreeHosts) {
+  const auto reference = make_square_run(4, 20'000, 4'000'000);
+  TestCluster cluster({5, 3, 1});
+  cluster.run_for(3s);
+  cluster.options.split_threshold = 1000;
+  cluster.options.ticks_per_second = 10;
+  for (const RunId run : {kRun, kRun + 1}) {
+    submit_and_wait(cluster, *reference, run);
+    cluster.run_until_committed(run, 20);
+  }
+  size_t unfinished_drain_count = 0;
+  for (uint32_t round = 0; round < 15; ++round) {
+    const NodeId node{round % 5};
+    ASSERT_EQ(request_drain(cluster, node), "");
+    const Time deadline = cluster.get_time() + 20s;
+    while (cluster.get_status().drained_nodes.empty() && cluster.get_time() < deadline)
+      cluster.run_for(100ms);
+    if (cluster.get_status().drained_nodes.empty()) ++unfinished_drain_count;
+    ASSERT_EQ(request_drain(cluster, node, false), "");
+    cluster.run_for(2s);
+  }
+  EXPECT_EQ(unfinished_drain_count, 0);
+  for (const RunStatus& run : cluster.get_status().runs) EXPECT_EQ(run.counters.recovery_count, 0);
+}
+
+SIMULATION_TEST(NodeHandoverTest, QueuedRunsDoNotDelayADrainThatNeedsARecomputation) {
+  TestCluster cluster({6, 6, 1});
+  cluster.options.split_threshold = 1000;
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  const std::vector<NodeId> holders = cluster.list_holders(kRun);
+  cluster.options.ticks_per_second = 0.5;
+  const std::array<RunId, 4> later_runs = {2, 3, 4, 5};
+  for (const RunId run : later_runs) submit_and_wait(cluster, cluster.reference, run);
+  for (const NodeId node : holders) cluster.stop_server(cluster.get_nodes()[node]);
+  ASSERT_EQ(request_drain(cluster, holders[0]), "");
+  const auto is_drained = [&] { return !cluster.get_status().drained_nodes.empty(); };
+  cluster.run_until("the node is drained", is_drained, 2min);
 }
 
 }  // namespace

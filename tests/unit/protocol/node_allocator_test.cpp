@@ -195,5 +195,71 @@ TEST_F(NodeAllocatorTest, EveryAllocationUsesEachNodeOnceAndGivesEachRunTwoHosts
   }
 }
 
+TEST_F(NodeAllocatorTest, ARecomputationKeepsItsQuotaBesideAFullQueue) {
+  create_nodes(4, 4);
+  demands_ = {{.run = 1, .is_recomputation = true}, {2}, {3}, {4}};
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 2), Pair(2, 2)));
+  create_nodes(8, 8);
+  demands_[1].agent_count = 1'000'000;
+  demands_[1].priority = 1;
+  EXPECT_THAT(allocate_nodes(), ElementsAre(Pair(1, 2), Pair(2, 6)));
+}
+
+/// Each run holds one node on each of two hosts, and moves when two of its hosts have nodes that no other
+/// holds.
+TEST_F(NodeAllocatorTest, NoRunsWaitForEachOthersNodes) {
+  std::mt19937 random(1);
+  uint32_t host_count = 0;
+  uint32_t node_count = 0;
+  const auto move_run = [&](RunDemand& demand) {
+    std::map<uint32_t, NodeId> nodes_by_host;
+    for (const NodeId node : get_nodes(demand.run)) {
+      const auto is_other_holder = [&](const RunDemand& other) {
+        return other.run != demand.run && std::ranges::count(other.held_nodes, node) > 0;
+      };
+      if (std::ranges::none_of(demands_, is_other_holder)) nodes_by_host.emplace(node % host_count, node);
+    }
+    if (nodes_by_host.size() < 2) return false;
+    demand.held_nodes = {nodes_by_host.begin()->second, nodes_by_host.rbegin()->second};
+    return true;
+  };
+  for (int round = 0; round < 20'000; ++round) {
+    SCOPED_TRACE(round);
+    if (round % 20 == 0) {
+      host_count = 3 + random() % 3;
+      node_count = host_count + 2 + random() % 5;
+      demands_ = {{1}, {2}, {3}, {4}};
+      demands_.resize(2 + random() % 3);
+    }
+    for (RunDemand& demand : demands_) {
+      demand.agent_count = uint64_t{1} << random() % 18;
+      demand.excluded_nodes.clear();
+      if (random() % 4 == 0) demand.excluded_nodes = {NodeId(random() % node_count)};
+      // The exclusion of a held node ends the run's generation.
+      if (std::ranges::any_of(demand.held_nodes,
+                              [&](NodeId node) { return demand.excluded_nodes.contains(node); }))
+        demand.held_nodes.clear();
+    }
+    create_nodes(node_count, host_count);
+    for (uint32_t count = random() % 3; count > 0; --count)
+      nodes_.erase(nodes_.begin() + random() % nodes_.size());
+    for (size_t update = 0; update < demands_.size(); ++update) {
+      const std::map<RunId, size_t> counts = allocate_nodes();
+      for (RunDemand& demand : demands_) {
+        if (!counts.contains(demand.run)) demand.held_nodes.clear();
+      }
+    }
+    const std::map<RunId, size_t> counts = allocate_nodes();
+    std::set<RunId> moved_runs;
+    for (size_t step = 0; step < demands_.size(); ++step) {
+      for (RunDemand& demand : demands_) {
+        if (counts.contains(demand.run) && move_run(demand)) moved_runs.insert(demand.run);
+      }
+    }
+    for (const auto& [run, count] : counts)
+      ASSERT_TRUE(count == 0 || moved_runs.contains(run)) << "run " << run;
+  }
+}
+
 }  // namespace
 }  // namespace throng

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <deque>
+#include <ranges>
 #include <tuple>
 
 #include "partition/failure_domains.h"
@@ -73,7 +74,7 @@ struct Share {
 class NodePool {
  public:
   explicit NodePool(std::span<const PlannerNode> nodes)
-      : nodes_(nodes), owners_(nodes.size()), held_flags_(nodes.size()) {}
+      : nodes_(nodes), owners_(nodes.size()), holders_(nodes.size()) {}
 
   Share* get_owner(size_t index) const { return owners_[index]; }
 
@@ -86,7 +87,7 @@ class NodePool {
   /// As set_owner, for a node that `share` can release only by moving regions.
   void set_holder(size_t index, Share& share) {
     set_owner(index, &share);
-    held_flags_[index] = true;
+    holders_[index] = &share;
   }
 
   void release_nodes(const Share& share) {
@@ -99,13 +100,14 @@ class NodePool {
   /// there is none.
   template <typename Predicate>
   bool take_node(Share& share, const Predicate& is_donor) {
-    // Replicas need other hosts; beyond that, whole hosts keep the faults of runs apart.
+    // A node that it holds needs no move. Replicas need other hosts; beyond that, whole hosts keep the faults
+    // of runs apart.
     const auto get_rank = [&](size_t index) {
       const size_t host_count = share.count_nodes(nodes_[index]);
-      return std::tuple(owners_[index] != nullptr, 2 * host_count > share.node_count,
-                        owners_[index] != nullptr ? -owners_[index]->get_fill() : 0.0,
-                        bool{held_flags_[index]}, !share.demand->preferred_nodes.contains(nodes_[index].id),
-                        host_count == 0);
+      return std::tuple(
+          owners_[index] != nullptr, holders_[index] != &share, 2 * host_count > share.node_count,
+          owners_[index] != nullptr ? -owners_[index]->get_fill() : 0.0, holders_[index] != nullptr,
+          !share.demand->preferred_nodes.contains(nodes_[index].id), host_count == 0);
     };
     std::optional<std::pair<decltype(get_rank(0)), size_t>> best;
     for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -120,10 +122,33 @@ class NodePool {
     return best.has_value();
   }
 
+  /// A share releases the nodes that it holds once two of its hosts have nodes that no other share holds.
+  /// Returns the last of `shares` that never does, although another waits for it; null if there is none.
+  const Share* find_deadlocked_holder(const std::deque<Share>& shares) const {
+    std::set<const Share*> waiting_shares;
+    for (const Share& share : shares) waiting_shares.insert(&share);
+    for (size_t count = 0; std::exchange(count, waiting_shares.size()) != waiting_shares.size();) {
+      std::map<const Share*, std::set<std::string_view>> hosts;
+      for (size_t index = 0; index < nodes_.size(); ++index) {
+        const Share* const owner = owners_[index];
+        if (owner != nullptr && (holders_[index] == owner || !waiting_shares.contains(holders_[index])))
+          hosts[owner].insert(owner->get_host(nodes_[index]));
+      }
+      std::erase_if(waiting_shares, [&](const Share* share) { return hosts[share].size() >= 2; });
+    }
+    for (const Share& share : std::views::reverse(shares)) {
+      for (size_t index = 0; index < nodes_.size() && waiting_shares.contains(&share); ++index) {
+        if (holders_[index] == &share && owners_[index] != &share && waiting_shares.contains(owners_[index]))
+          return &share;
+      }
+    }
+    return nullptr;
+  }
+
  private:
   std::span<const PlannerNode> nodes_;
   std::vector<Share*> owners_;
-  std::vector<bool> held_flags_;
+  std::vector<const Share*> holders_;
 };
 
 /// The number of disjoint pairs of nodes in different domains.
@@ -151,25 +176,39 @@ size_t count_needed_nodes(uint64_t agent_count, uint64_t agents_per_thread, uint
   return std::max<size_t>(2, (agent_count + agents_per_node - 1) / agents_per_node);
 }
 
-/// How many of `shares`, which are in the order of admission, compute on `nodes` together.
-size_t count_admitted_shares(const std::deque<Share>& shares, std::span<const PlannerNode> nodes) {
-  const size_t max_count = std::min(shares.size(), std::max<size_t>(count_node_pairs(nodes), 1));
+/// Those of `shares`, which are in the order of admission, that compute on `nodes` together. The quota of the
+/// recomputations yields only to the first share.
+std::deque<Share> select_admitted_shares(const std::deque<Share>& shares,
+                                         std::span<const PlannerNode> nodes) {
+  const size_t pair_count = count_node_pairs(nodes);
+  std::set<size_t> indices;
   size_t min_count = 0;
+  const auto admit_share = [&](size_t index) {
+    if (indices.contains(index)) return true;
+    if (index > 0 && (indices.size() >= pair_count || min_count + shares[index].min_count > nodes.size()))
+      return false;
+    indices.insert(index);
+    min_count += shares[index].min_count;
+    return true;
+  };
+  size_t quota_count = std::max<size_t>(nodes.size() / kNodesPerRecomputation, 1);
+  for (size_t index = 0; index < shares.size() && quota_count > 0; ++index) {
+    if (index == 0 || shares[index].demand->is_recomputation) admit_share(index);
+    if (shares[index].demand->is_recomputation) --quota_count;
+  }
   size_t desired_count = 0;
   // The desired counts of the earlier ranks, and the least counts of this one.
   size_t reserved_count = 0;
-  size_t recomputation_count = 0;
-  for (size_t index = 0; index < max_count; ++index) {
+  for (size_t index = 0; index < shares.size(); ++index) {
     const Share& share = shares[index];
     if (index > 0 && share.rank != shares[index - 1].rank) reserved_count = desired_count;
-    min_count += share.min_count;
     reserved_count += share.min_count;
     desired_count += share.desired_count;
-    const bool has_quota = share.demand->is_recomputation &&
-                           recomputation_count++ < std::max<size_t>(nodes.size() / kNodesPerRecomputation, 1);
-    if (index > 0 && (has_quota ? min_count : reserved_count) > nodes.size()) return index;
+    if (reserved_count > nodes.size() || !admit_share(index)) break;
   }
-  return max_count;
+  std::deque<Share> admitted_shares;
+  for (const size_t index : indices) admitted_shares.push_back(shares[index]);
+  return admitted_shares;
 }
 
 /// Keeps the mean weight of each group at 1. The time of a tick falls ever less with further nodes, so the
@@ -236,7 +275,9 @@ void NodeAllocator::update_allocation(std::span<const RunDemand> demands, std::s
                                       Duration elapsed) {
   record_service(demands, elapsed);
   std::vector<Request> requests = list_requests(demands);
-  if (requests == requests_ && std::ranges::equal(nodes, given_nodes_)) return;
+  if (!std::exchange(has_deadlock_, false) && requests == requests_ &&
+      std::ranges::equal(nodes, given_nodes_))
+    return;
   requests_ = std::move(requests);
   given_nodes_.assign(nodes.begin(), nodes.end());
   nodes_ = given_nodes_;
@@ -321,7 +362,7 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
                       std::max(min_count, desired_count), 1 + kWeightPerLagStep * request.lag_step_count,
                       has_two_domains(demands[index], nodes_)});
   }
-  shares.resize(count_admitted_shares(shares, nodes_));
+  shares = select_admitted_shares(shares, nodes_);
 
   NodePool pool(nodes_);
   for (Share& share : shares) {
@@ -348,6 +389,10 @@ void NodeAllocator::allocate_nodes(std::span<const RunDemand> demands) {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     if (const Share* const owner = pool.get_owner(index))
       allocation_[owner->demand->run].insert(nodes_[index].id);
+  }
+  if (const Share* const holder = pool.find_deadlocked_holder(shares)) {
+    allocation_.erase(holder->demand->run);
+    has_deadlock_ = true;
   }
 }
 

@@ -75,6 +75,8 @@ class NodeAllocator {
   /// Those, each with its FailureDomains::get_domain as its zone.
   std::vector<PlannerNode> nodes_;
   std::map<RunId, std::set<NodeId>> allocation_;
+  /// Runs waited for each other's held nodes, so one is suspended until the next update.
+  bool has_deadlock_ = false;
 };
 
 }  // namespace throng
