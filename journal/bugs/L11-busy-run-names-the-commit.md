@@ -1,7 +1,8 @@
-# L11: a run that is bound by its processors says that it waits for etcd or an fsync (open)
+# L11: a run that is bound by its processors said that it waited for etcd or an fsync
 
 - **Found by:** the tester of the leader (a model).
-- **How it shows:** With the nodes' core 92% busy, all of 265 statuses named one of the two.
-- **Cause:** `GenerationController::describe_wait` prefers any pending commit, and commits overlap with the steps.
-- **Fix:** none was attempted.
-- **Test:** `KnownIssueTest.ARunThatIsBoundByItsComputationDoesNotNameTheCommit`, expected to fail.
+- **How it showed:** With the nodes' core 92% busy, all of 265 statuses named one of the two.
+- **Cause:** `GenerationController::describe_wait` preferred any pending commit, and commits overlap with the steps.
+- **Fix:** It names the commit only once the nodes have reported all granted ticks. A commit that hangs is named as soon as they reach the horizon.
+- **Cost:** none.
+- **Test:** `CommitPathTest.ARunThatIsBoundByItsComputationDoesNotNameTheCommit`.

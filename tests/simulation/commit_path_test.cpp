@@ -1,7 +1,7 @@
 // The commit path at high tick rates: early congestion tables, the window, and checkpoints by time.
 
 #include "protocol/common/messenger.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/run_list_fixture.h"
 
 namespace throng {
 namespace {
@@ -139,6 +139,49 @@ SIMULATION_TEST(CommitPathTest, AWrongTableDoesNotOutliveItsGeneration) {
   ASSERT_GE(forged_count, 4);
   cluster.stop_server(cluster.find_busiest_node());
   cluster.run_until_finished(kRun);
+}
+
+SIMULATION_TEST(CommitPathTest, AFastRunWithoutFaultsHasNoRecovery) {
+  const auto reference = make_square_run(4, 20'000, 4'000'000);
+  TestCluster cluster({.node_count = 12, .host_count = 12, .wide_checkpoint_interval_ticks = 600});
+  // A batch then has over 200 ticks, and many audits end while one is written.
+  cluster.get_system().timing = {.network = 20us, .compute = 200us, .disk = 100us, .metadata = 100ms};
+  cluster.run_for(3s);
+  cluster.options = {.split_threshold = 1000};
+  submit_and_wait(cluster, *reference, kRun);
+  const uint64_t recovery_count = cluster.run_until_finished(kRun).counters.recovery_count;
+  EXPECT_EQ(recovery_count, 0);
+}
+
+struct WaitSample {
+  Duration duration{};
+  /// The fraction of the statuses that name the metadata store or the history's fsync.
+  double commit_wait_fraction = 0;
+};
+
+/// Samples the status from tick 30 to the end of the run.
+WaitSample sample_waits(Duration compute_duration) {
+  TestCluster cluster({3, 3, 1});
+  cluster.get_system().timing.compute = compute_duration;
+  cluster.start_run();
+  const Time start_time = cluster.get_time();
+  int status_count = 0;
+  int commit_wait_count = 0;
+  for (RunStatus status; status.state != RunState::kFinished; ++status_count) {
+    cluster.run_for(7ms);
+    status = cluster.find_run_status(kRun).value();
+    for (const WaitReason reason : {WaitReason::kMetadataStore, WaitReason::kHistorySync})
+      commit_wait_count += status.waiting_reason == format_wait_reason(reason) ? 1 : 0;
+  }
+  return {cluster.get_time() - start_time, static_cast<double>(commit_wait_count) / status_count};
+}
+
+SIMULATION_TEST(CommitPathTest, ARunThatIsBoundByItsComputationDoesNotNameTheCommit) {
+  const WaitSample baseline = sample_waits(5ms);
+  const WaitSample sample = sample_waits(20ms);
+  // The computation limits the rate.
+  ASSERT_GT(sample.duration, baseline.duration * 3 / 2);
+  EXPECT_LT(sample.commit_wait_fraction, 0.5);
 }
 
 }  // namespace

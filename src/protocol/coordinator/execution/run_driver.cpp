@@ -114,9 +114,13 @@ void RunDriver::advance_run() {
 bool RunDriver::can_skip_ticks() const {
   const Repairer& repairer = archive_.get_repairer();
   const Tick tick = controller_->get_uncommitted_tick();
+  // The ticks of a batch are durable before its watermark is stored.
+  const auto is_computed = [&](Tick durable_tick) {
+    return archive_.get_history().get_generation(durable_tick) == controller_->get_generation();
+  };
   if (is_extending_) {
     const auto is_restorable = [&](Tick tick_count) {
-      return tick + kMinSkippedTickCount < tick_count &&
+      return tick + kMinSkippedTickCount < tick_count && !is_computed(tick_count - 1) &&
              archive_.get_history().get_retention().has_state(tick_count - 1) &&
              controller_->can_restore_tick(repairer.get_catalog(), tick_count - 1);
     };
@@ -124,7 +128,7 @@ bool RunDriver::can_skip_ticks() const {
            is_restorable(count_ticks_before_loss(repairer.get_audit()));
   }
   const Tick last_tick = controller_->get_goal().last_tick;
-  return tick <= last_tick &&
+  return tick <= last_tick && !is_computed(last_tick) &&
          std::ranges::none_of(repairer.get_audit().lost_ticks, [&](const TickRange& range) {
            return range.last_tick >= tick && range.first_tick <= last_tick;
          });
