@@ -1,7 +1,5 @@
 // A node that gets SIGTERM hands over its regions and records, and then exits.
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -133,6 +131,34 @@ SIMULATION_TEST(NoticeTest, NodesWithoutATargetExitAtTheirTimeoutAndReportSoleCo
   cluster.finish_run();
 }
 
+/// The disks fill at different steps of a commit. The last host alone then has each tick that the leader
+/// commits once a second host has joined.
+SIMULATION_TEST(NoticeTest, AHostWithSpaceGetsARunningRunFromFullDisks) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    TestCluster cluster({2, 2, 1}, seed);
+    cluster.start_run();
+    cluster.run_for(seed * 3ms);
+    for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
+    cluster.run_for(5s);
+    if (seed % 2 == 1) {
+      cluster.stop_server(cluster.get_coordinators()[0]);
+      cluster.start_server(cluster.get_coordinators()[0]);
+    }
+    cluster.add_node("new-host");
+    cluster.run_for(10s);
+    give_notice(cluster, kFirstNodes);
+    check_handover(cluster, kFirstNodes, 1);
+    for (const NodeId node : kFirstNodes) cluster.get_nodes()[node].disk.files.clear();
+    const auto get_tick_count = [&] { return cluster.find_run_status(kRun)->committed_tick_count; };
+    const Tick tick_count = get_tick_count();
+    cluster.add_node("second-new-host");
+    for (int count = 0; count < 10'000 && get_tick_count() == tick_count; ++count) cluster.run_for(1ms);
+    cluster.check_disks(kRun, 1);
+    cluster.finish_run();
+  }
+}
+
 SIMULATION_TEST(NoticeTest, AHostWithSpaceGetsACopyFromFullDisks) {
   GrownCluster cluster(0);
   for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
@@ -141,18 +167,6 @@ SIMULATION_TEST(NoticeTest, AHostWithSpaceGetsACopyFromFullDisks) {
   cluster.run_for(5s);
   give_notice(cluster, kFirstNodes);
   check_handover(cluster, kFirstNodes, 1);
-}
-
-SIMULATION_TEST(KnownIssueTest, AHostWithSpaceGetsARunningRunFromFullDisks) {
-  TestCluster cluster({2, 2, 1});
-  cluster.start_run();
-  for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
-  cluster.run_for(5s);
-  cluster.add_node("new-host");
-  cluster.run_for(10s);
-  remove_with_notice(cluster, kFirstNodes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_nodes()[0].has_exited_as_dispensable),
-                          "has_exited_as_dispensable");
 }
 
 SIMULATION_TEST(NoticeTest, DepartedNodesDoNotKeepALeavingNodeAfterARestartOfTheLeader) {

@@ -107,6 +107,45 @@ SIMULATION_TEST(UnconfirmedDrainTest, LeavingNodesWaitForHistoryThatIsNotLoadedY
   cluster.get_checker().check_disks(TestCluster::kRun, disks, 1);
 }
 
+SIMULATION_TEST(UnconfirmedDrainTest, LeavingNodesStayIfAScrubFindsTheirCopiesDamaged) {
+  TestCluster cluster({.node_count = 2, .host_count = 2, .coordinator_count = 1, .scrub_interval = 10s});
+  cluster.start_run();
+  cluster.finish_run();
+  const std::vector<Server*> targets = {&cluster.add_node("target-0"), &cluster.add_node("target-1")};
+  const std::vector<Server*> late_nodes = {&cluster.add_node("late-0"), &cluster.add_node("late-1")};
+  cluster.run_for(5s);
+  // The awaited nodes may know further ticks of this run, which delays the exits.
+  constexpr RunId kSecondRun = 2;
+  submit_and_wait(cluster, cluster.reference, kSecondRun);
+  request_cancellation(cluster, kSecondRun);
+  cluster.run_for(5s);
+  restore_metadata(cluster, cluster.get_system().metadata, late_nodes);
+  const std::vector<Server*> leaving_nodes = {&cluster.get_nodes()[0], &cluster.get_nodes()[1]};
+  for (Server* const node : leaving_nodes) cluster.give_notice(*node, 5min);
+  cluster.run_for(20s);
+  ASSERT_NE(leaving_nodes[0]->process, nullptr);
+  // No transfer replaces the damaged copies at first.
+  for (Server* const node : leaving_nodes) {
+    for (Server* const other : targets) cluster.block_links({node->address}, {other->address});
+    for (Server* const other : late_nodes) cluster.block_links({node->address}, {other->address});
+  }
+  for (Server* const node : targets) {
+    for (auto& [path, file] : node->disk.files) {
+      if (path.find("state-repair") != std::string::npos) std::ranges::fill(file.bytes, 0);
+    }
+  }
+  cluster.run_until("a scrub finds the damage",
+                    [&] { return cluster.get_status().under_replicated_record_count > 0; });
+  for (Server* const node : late_nodes) cluster.start_server(*node);
+  cluster.run_for(10s);
+  for (Server* const node : leaving_nodes) EXPECT_NE(node->process, nullptr);
+  cluster.get_system().blocked_links.clear();
+  cluster.run_until("the nodes exit",
+                    [&] { return !leaving_nodes[0]->process && !leaving_nodes[1]->process; });
+  for (Server* const node : leaving_nodes) EXPECT_TRUE(node->has_exited_as_dispensable);
+  cluster.check_disks(TestCluster::kRun, 2);
+}
+
 SIMULATION_TEST(UnconfirmedDrainTest, LeavingNodesCopyAgainIfTheirTargetsGetNoticeAndThenFail) {
   TestCluster cluster({2, 2, 1});
   cluster.start_run();

@@ -88,7 +88,6 @@ void Committer::request_batch() {
 void Committer::append_batch() {
   if (log_->is_appending() || is_empty(next_batch_)) return;
   has_urgent_tick_ = false;
-  appending_tick_count_ = next_batch_.ticks.size();
   next_batch_.counters = counters_;
   // The batch with the mark of the final tick is the last.
   if (const Tick count = has_final_tick_ ? marked_tick_count_ : get_history().get_committed_tick_count();
@@ -100,6 +99,7 @@ void Committer::append_batch() {
   next_batch_.retention = retention_;
   const auto batch = std::make_shared<HistoryBatch>(std::exchange(
       next_batch_, {.generation = next_batch_.generation, .sequence = next_batch_.sequence + 1}));
+  appending_batch_ = batch;
   const SharedBytes payload = share_bytes(encode_history_batch(*batch));
   log_->append_batch(make_batch_key(batch->generation, batch->sequence), *payload,
                      [this, batch, payload, start_time = scheduler_.get_time()] {
@@ -110,7 +110,7 @@ void Committer::append_batch() {
 }
 
 void Committer::handle_durable_batch(const HistoryBatch& batch, Time start_time) {
-  appending_tick_count_ = 0;
+  appending_batch_.reset();
   if (!batch.commits.empty()) run_table_.raise_marked_tick_count(run_, batch.commits.back().tick + 1);
   update_history_summary();
   if (!batch.ticks.empty()) {
@@ -147,6 +147,28 @@ void Committer::store_entry(std::function<void()> callback) {
         history_->limit_committed_ticks(marked_count);
         callback();
       }));
+}
+
+std::vector<RecordSpan> Committer::list_pending_spans() const {
+  std::vector<RecordSpan> spans;
+  std::optional<Layout> layout;
+  for (const HistoryBatch* const batch : {appending_batch_.get(), &next_batch_}) {
+    if (batch == nullptr || batch->ticks.empty()) continue;
+    Tick first_tick = batch->ticks.front().tick;
+    const auto add_spans = [&](Tick tick_count) {
+      if (first_tick == tick_count) return;
+      if (!layout) layout = get_history().get_layout(first_tick - 1);
+      for (const RegionPlacement& region : layout->regions)
+        spans.push_back({batch->generation, region.key, first_tick, tick_count - 1});
+      first_tick = tick_count;
+    };
+    for (const Layout& next_layout : batch->layouts) {
+      add_spans(next_layout.first_tick);
+      layout = next_layout;
+    }
+    add_spans(batch->ticks.back().tick + 1);
+  }
+  return spans;
 }
 
 std::optional<Wait> Committer::describe_wait() const {

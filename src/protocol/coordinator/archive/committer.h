@@ -3,6 +3,7 @@
 #include "protocol/coordinator/archive/history_log.h"
 #include "protocol/coordinator/archive/shared_history.h"
 #include "protocol/coordinator/cluster/run_table.h"
+#include "storage/span_index.h"
 
 namespace throng {
 
@@ -53,7 +54,11 @@ class Committer {
   /// Whether added ticks are not in a batch yet.
   bool has_queued_ticks() const { return !next_batch_.ticks.empty(); }
   /// The added ticks whose batch is not durable yet.
-  size_t count_pending_ticks() const { return next_batch_.ticks.size() + appending_tick_count_; }
+  size_t count_pending_ticks() const {
+    return next_batch_.ticks.size() + (appending_batch_ ? appending_batch_->ticks.size() : 0);
+  }
+  /// The records of those ticks.
+  std::vector<RecordSpan> list_pending_spans() const;
   void set_final_tick(Tick tick);
   /// Stores the last commit mark again. One that was found on a disk may never have been fsynced.
   void repeat_last_mark();
@@ -67,6 +72,10 @@ class Committer {
 
   /// Absent while every added tick is committed.
   std::optional<Wait> describe_wait() const;
+  /// Whether each holder's domain has the pending batch, and only a further host can make it durable.
+  bool awaits_second_host() const {
+    return describe_wait().value_or(Wait{}).reason == WaitReason::kSecondHost;
+  }
 
   /// Replaces the previous handler.
   void set_event_handler(std::function<void(const CommitEvent&)> handler) {
@@ -100,7 +109,8 @@ class Committer {
   uint64_t recomputed_batch_count_ = 0;
   bool has_final_tick_ = false;
   bool has_urgent_tick_ = false;
-  size_t appending_tick_count_ = 0;
+  /// Null unless the log is appending.
+  std::shared_ptr<const HistoryBatch> appending_batch_;
   int pending_write_count_ = 0;
   std::function<void(const CommitEvent&)> handle_event_ = [](const CommitEvent&) {};
   Throttle batches_;

@@ -323,6 +323,10 @@ Audit audit_records(const SharedHistory& history, Tick tick_count, const Retenti
                     const RecordCatalog& catalog, const AuditInputs& inputs) {
   Audit audit{retention};
   SpanAuditor auditor(inputs, audit);
+  for (const RecordSpan& span : inputs.pending_spans)
+    visit_span_parts(span, catalog, std::bind_front(&SpanAuditor::audit_span_part, &auditor));
+  audit.lost_ticks.clear();
+  audit.under_replicated_count = 0;
   for (const RecordSpan& span : list_needed_spans(history, inputs.first_tick, tick_count, audit))
     visit_span_parts(span, catalog, std::bind_front(&SpanAuditor::audit_span_part, &auditor));
   merge_ranges(audit.lost_ticks, [](const TickRange&) { return 0; });

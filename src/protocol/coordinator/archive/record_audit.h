@@ -54,6 +54,9 @@ struct AuditInputs {
   Tick checkpoint_tick = kNoTick;
   /// Those of this one need count_wide_checkpoint_copies hosts.
   Tick wide_checkpoint_tick = kNoTick;
+  /// The records of ticks that the history lacks so far. They get transfers and keep leaving nodes, but count
+  /// neither as lost nor as under-replicated.
+  std::vector<RecordSpan> pending_spans;
   /// The copies that repair has made in the run's own directories. No others are ever surplus.
   std::shared_ptr<const RecordCatalog> repair_copies;
   /// The copies outside retired directories, or null for all. The others are only sources.

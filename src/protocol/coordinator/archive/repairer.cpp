@@ -43,9 +43,15 @@ void Repairer::report_missing_record(NodeId node, Generation generation, Tick ti
   const auto has_tick = [tick](const TickRange& range) {
     return range.first_tick <= tick && tick <= range.last_tick;
   };
-  if (std::ranges::none_of(audit_.lost_ticks, has_tick) ||
-      std::ranges::count(catalog_->find_holders(generation, tick, {.key = region}), node) != 0)
-    request_audit();
+  const bool is_listed =
+      std::ranges::count(catalog_->find_holders(generation, tick, {.key = region}), node) != 0;
+  if (is_listed) ++damage_report_count_;
+  if (is_listed || std::ranges::none_of(audit_.lost_ticks, has_tick)) request_audit();
+}
+
+void Repairer::report_scrub_damage() {
+  ++damage_report_count_;
+  request_prompt_audit();
 }
 
 uint64_t Repairer::request_prompt_audit() {
@@ -113,15 +119,21 @@ void Repairer::load_catalog(std::function<void()> callback) {
 void Repairer::start_round(Tick first_tick) {
   // The records of these ticks were durable before any node lists its inventory.
   const Tick tick_count = committer_.get_durable_tick_count();
+  // Without a second host, the pending ticks may be committed only after a leaving node has exited.
+  const bool has_leaving_node = std::ranges::any_of(
+      node_client_.get_membership().get_members(),
+      [](const auto& entry) { return entry.second.is_leaving && entry.second.is_reachable; });
   scan_nodes(
       node_client_, scheduler_, make_request(first_tick), nullptr,
-      [this, first_tick, tick_count, checkpoint_tick = checkpoint_tick_](TaskResult<InventoryScan>& result) {
+      [this, first_tick, tick_count, checkpoint_tick = checkpoint_tick_,
+       pending_spans = has_leaving_node ? committer_.list_pending_spans()
+                                        : std::vector<RecordSpan>()](TaskResult<InventoryScan>& result) {
         const InventoryScan& scan = result.value;
         // The settled ticks may depend on a node whose failure is not detected yet.
         if (std::exchange(scanned_incarnations_, scan.incarnations) != scan.incarnations && first_tick > 0)
           return start_round(0);
         if (scan.catalog && first_tick == 0) catalog_ = scan.catalog;
-        audit_catalog(first_tick, tick_count, checkpoint_tick, scan);
+        audit_catalog(first_tick, tick_count, checkpoint_tick, pending_spans, scan);
       });
 }
 
@@ -166,9 +178,10 @@ AuditInputs Repairer::make_audit_inputs(const InventoryScan& scan) const {
 }
 
 void Repairer::audit_catalog(Tick first_tick, Tick tick_count, Tick checkpoint_tick,
-                             const InventoryScan& scan) {
+                             const std::vector<RecordSpan>& pending_spans, const InventoryScan& scan) {
   AuditInputs inputs = make_audit_inputs(scan);
   inputs.first_tick = first_tick;
+  inputs.pending_spans = pending_spans;
   inputs.first_removable_tick = first_removable_tick_;
   const bool awaits_reference =
       shared_ticks_.needs_references && std::ranges::any_of(scan.unreferenced_nodes, [this](NodeId node) {

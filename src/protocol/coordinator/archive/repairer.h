@@ -32,6 +32,10 @@ class Repairer {
   void request_audit();
   /// Requests an audit, unless the last one has found `tick` lost and the record absent from `node`.
   void report_missing_record(NodeId node, Generation generation, Tick tick, uint64_t region);
+  /// Schedules a round of all ticks without delay, because a scrub has found damaged records.
+  void report_scrub_damage();
+  /// Changes whenever a copy that an audit may have counted proves damaged.
+  uint64_t get_damage_report_count() const { return damage_report_count_; }
   /// Schedules a round of all ticks without delay, and returns the number of its audit.
   uint64_t request_prompt_audit();
   /// The same, but the round omits the settled ticks.
@@ -42,7 +46,10 @@ class Repairer {
   /// Starts a round if a further wide checkpoint is durable. Call it while the run computes.
   void start_wide_checkpoint_if_due();
   /// Has the checkpoint in progress audited when it ends, because its source could not read some records.
-  void report_checkpoint_damage() { has_checkpoint_damage_ = true; }
+  void report_checkpoint_damage() {
+    has_checkpoint_damage_ = true;
+    ++damage_report_count_;
+  }
 
   /// Whether the audit reflects all requests so far.
   bool is_current() const { return !round_time_ && !is_auditing_; }
@@ -89,7 +96,8 @@ class Repairer {
   /// The last one below `tick_count`, or kNoTick.
   Tick get_wide_checkpoint_tick(Tick tick_count) const;
   AuditInputs make_audit_inputs(const InventoryScan& scan) const;
-  void audit_catalog(Tick first_tick, Tick tick_count, Tick checkpoint_tick, const InventoryScan& scan);
+  void audit_catalog(Tick first_tick, Tick tick_count, Tick checkpoint_tick,
+                     const std::vector<RecordSpan>& pending_spans, const InventoryScan& scan);
   /// Schedules a round once ticks are recomputed, unless another audit than `audit_number` has completed.
   void watch_recomputation(uint64_t audit_number);
   bool is_leaving(NodeId node) const { return node_client_.get_membership().find_member(node)->is_leaving; }
@@ -118,6 +126,7 @@ class Repairer {
   Tick checkpoint_tick_ = kNoTick;
   uint64_t checkpoint_membership_version_;
   bool has_checkpoint_damage_ = false;
+  uint64_t damage_report_count_ = 0;
   /// For the next round. A request for all ticks resets it, also during a round.
   Tick settled_tick_count_ = 0;
   /// As in AuditInputs.

@@ -31,7 +31,9 @@ class RunArchive {
   RunSource& get_source() { return source_; }
   const RunSource& get_source() const { return source_; }
 
-  bool is_loaded() const { return static_cast<bool>(repairer_); }
+  bool is_loaded() const { return is_loaded_; }
+  /// Whether it is loaded, or only a commit mark waits for a second host. The methods for copies then work.
+  bool is_auditable() const { return static_cast<bool>(repairer_); }
   bool is_finished() const { return is_loaded() && get_history().is_finished(); }
   /// What loading waits for.
   Wait get_loading_step() const {
@@ -133,6 +135,7 @@ class RunArchive {
                            std::optional<Generation> previous_generation);
   /// Loading ends only when the batches of write_history are committed.
   void finish_loading();
+  void start_repairer();
   bool is_parent_deleted() const;
   /// Of the loaded forks of this run's parent, the one that shares the most ticks; null if that is this run.
   RunArchive* find_longest_sibling() const;
@@ -167,6 +170,7 @@ class RunArchive {
   bool has_unknown_batches_ = false;
   bool may_lack_marks_ = false;
   bool is_mark_requested_ = false;
+  bool is_loaded_ = false;
   std::unique_ptr<Committer> committer_;
   std::unique_ptr<Repairer> repairer_;
   std::optional<ScrubSchedule> scrubs_;

@@ -8,8 +8,8 @@ namespace throng {
 /// Has each node verify its copies of one run, once per `interval`, and as soon as it has started.
 class ScrubSchedule {
  public:
-  /// Receives the node, whether an audit is due, and the history batches that verify on the node. One is due
-  /// after damage, and after the last scrub in progress: a node that indexes its segments again omits damaged
+  /// Receives the node, whether it may have damaged copies, and the history batches that verify on the node.
+  /// It may after the last scrub in progress too: a node that indexes its segments again omits damaged
   /// frames, so that no scrub meets them.
   using ResultHandler = std::function<void(NodeId, bool, const wire::Inventory&)>;
 

@@ -105,22 +105,26 @@ CopyEvidence DepartureTracker::check_goals(NodeId node, const RunScheduler& run_
 CopyEvidence DepartureTracker::check_goal(NodeId node, RunArchive& archive, bool has_placement_nodes,
                                           RunGoal& goal) {
   // No audit covers the records of lost summaries.
-  if (!archive.is_loaded() || archive.count_lost_summaries() > 0) {
+  if (!archive.is_auditable() || archive.count_lost_summaries() > 0) {
     goal = {};
     return CopyEvidence::kNone;
   }
   Repairer& repairer = archive.get_repairer();
   const Committer& committer = archive.get_committer();
   const HistoryLog& log = committer.get_log();
+  // The audit covers the ticks of a commit that awaits a second host, and no further batch follows that one.
+  const bool is_committing = committer.describe_wait() && !committer.awaits_second_host();
   if (goal.history.lock() != committer.get_shared_history() ||
-      (!has_placement_nodes &&
-       (committer.describe_wait() || log.get_batches().get_size() != goal.batch_count)))
+      goal.damage_report_count != repairer.get_damage_report_count() ||
+      (!has_placement_nodes && (is_committing || log.get_batches().get_size() != goal.batch_count))) {
     goal = {committer.get_shared_history(),
-            log.get_batches().get_size() + (committer.has_queued_ticks() ? 1 : 0)};
+            log.get_batches().get_size() + (is_committing && committer.has_queued_ticks() ? 1 : 0),
+            repairer.get_damage_report_count()};
+  }
   if (!goal.audit_number) {
     const bool has_pending_ticks = has_placement_nodes ? log.get_durable_batch_count() < goal.batch_count &&
                                                              committer.count_pending_ticks() > 0
-                                                       : committer.describe_wait().has_value();
+                                                       : is_committing;
     if (has_pending_ticks) return CopyEvidence::kNone;
     goal.audit_number = repairer.request_prompt_audit();
   }
@@ -134,7 +138,7 @@ CopyEvidence DepartureTracker::check_goal(NodeId node, RunArchive& archive, bool
   if (!goal.are_records_handed_over &&
       (repairer.get_audit_number() < goal.audit_number || !audit.is_complete))
     return CopyEvidence::kNone;
-  goal.are_records_handed_over |= !audit.needed_leaving_nodes.contains(node);
+  goal.are_records_handed_over = !audit.needed_leaving_nodes.contains(node);
   const ManifestReplicator* const replicator = archive.get_source().find_replicator();
   return goal.are_records_handed_over && log.is_handed_over(goal.batch_count) &&
                  (replicator == nullptr || replicator->is_handed_over())

@@ -28,7 +28,9 @@ class DepartureTracker {
     std::weak_ptr<const SharedHistory> history;
     /// The history batches that may name records of the node, or be stored on it.
     size_t batch_count = 0;
-    /// Of the first audit that began after those were durable.
+    /// Repairer::get_damage_report_count when the goal was set.
+    uint64_t damage_report_count = 0;
+    /// Of the first audit that began after those were durable, or awaited a second host.
     std::optional<uint64_t> audit_number{};
     /// That audit may have counted unverified copies.
     bool needs_further_audit = false;
