@@ -88,31 +88,48 @@ bool FrameLog::has_readable_frame(uint32_t segment, uint64_t first_offset) {
   return has_frame;
 }
 
-std::unique_lock<std::mutex> FrameLog::lock_index() {
-  std::unique_lock lock(mutex_);
-  if (is_indexed_) return lock;
-  // An earlier attempt may have thrown.
-  extents_.clear();
-  segment_sizes_.clear();
-  unreadable_segments_.clear();
+void FrameLog::list_stored_segments() {
+  if (stored_segments_) return;
+  std::vector<uint32_t> segments;
   for (const std::string& file_name : file_system_.list_directory(directory_)) {
     if (!file_name.starts_with(name_ + "-")) continue;
     uint32_t segment = 0;
     std::from_chars(file_name.data() + name_.size() + 1, file_name.data() + file_name.size(), segment);
     if (get_segment_path(segment).filename() != file_name) continue;
     last_segment_ = std::max(last_segment_, segment);
+    segments.push_back(segment);
+  }
+  is_indexed_ = segments.empty();
+  stored_segments_ = std::move(segments);
+}
+
+void FrameLog::index_stored_segments() {
+  // An earlier attempt may have thrown.
+  extents_.clear();
+  segment_sizes_.clear();
+  unreadable_segments_.clear();
+  for (const uint32_t segment : stored_segments_.value()) {
     try {
       scan_segment(segment, *file_system_.open_file(get_segment_path(segment)), 0, kMaxSegmentSize - 1,
-                   [&](const Location& location) {
-                     index_frame(segment, location);
-                     segment_sizes_[segment] = location.offset + location.prefix.get_frame_size();
-                   });
+                   [&](const Location& location) { index_frame(segment, location); });
     } catch (const std::system_error& error) {
       if (is_transient_error(error)) throw;
       spdlog::warn("ignoring the rest of a segment: {}", error.what());
       unreadable_segments_.insert(segment);
     }
   }
+}
+
+std::unique_lock<std::mutex> FrameLog::lock_index() {
+  std::unique_lock lock(mutex_);
+  if (!is_indexed_) list_stored_segments();
+  if (is_indexed_) return lock;
+  lock.unlock();
+  const std::lock_guard indexing_lock(indexing_mutex_);
+  // Only a holder of `indexing_mutex_` sets it from here on.
+  if (!is_indexed_) index_stored_segments();
+  lock.lock();
+  for (const auto& [segment, location] : std::exchange(unindexed_frames_, {})) index_frame(segment, location);
   is_indexed_ = true;
   return lock;
 }
@@ -139,6 +156,7 @@ std::ranges::subrange<std::vector<FrameLog::Extent>::iterator> FrameLog::find_ex
 void FrameLog::index_frame(uint32_t segment, const Location& location) {
   const auto& [prefix, offset] = location;
   const uint32_t number = frame_count_++;
+  segment_sizes_[segment] = offset + prefix.get_frame_size();
   const auto block = find_extents(prefix.get_generation(), prefix.tick);
   if (block.empty() || block.back().segment != segment ||
       number - block.back().first_frame_number >= kMaxExtentFrameCount) {
@@ -207,7 +225,8 @@ void FrameLog::append_frame(ByteSpan frame, std::function<void()> handle_sync) {
   last_tick_ = prefix.tick;
   if (!file_) {
     {
-      const auto lock = lock_index();
+      const std::lock_guard lock(mutex_);
+      list_stored_segments();
       ++last_segment_;
     }
     file_ = file_system_.create_file(get_segment_path(last_segment_));
@@ -232,9 +251,15 @@ void FrameLog::sync_frames() {
   });
   const auto frames = std::exchange(unsynced_frames_, {});
   {
-    const auto lock = lock_index();
-    segment_sizes_[last_segment_] = synced_size_ = file_size_;
-    for (const auto& [location, handle_sync] : frames) index_frame(last_segment_, location);
+    const std::lock_guard lock(mutex_);
+    synced_size_ = file_size_;
+    for (const auto& [location, handle_sync] : frames) {
+      if (is_indexed_) {
+        index_frame(last_segment_, location);
+      } else {
+        unindexed_frames_.emplace_back(last_segment_, location);
+      }
+    }
   }
   for (const auto& [location, handle_sync] : frames) handle_sync();
 }
@@ -246,17 +271,26 @@ void FrameLog::close_segment() {
 
 bool FrameLog::has_all_segments() {
   if (has_lost_frames_) return false;
-  // Indexing holds the lock for long, and an index that is being built is current.
-  std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock) return true;
+  const auto has_segments = [this](const std::map<uint32_t, uint64_t>& sizes) {
+    return std::ranges::all_of(sizes,
+                               [this](const auto& entry) { return has_segment(entry.first, entry.second); });
+  };
+  std::unique_lock lock(mutex_);
+  // An index that has yet to be built will find what is missing of the stored segments.
+  if (!is_indexed_) {
+    std::map<uint32_t, uint64_t> sizes;
+    for (const auto& [segment, location] : unindexed_frames_)
+      sizes[segment] = location.offset + location.prefix.get_frame_size();
+    lock.unlock();
+    return has_segments(sizes);
+  }
   const auto sizes = segment_sizes_;
   const auto unreadable_segments = unreadable_segments_;
   lock.unlock();
   for (const uint32_t segment : unreadable_segments) {
     if (has_readable_frame(segment, sizes.contains(segment) ? sizes.at(segment) : 0)) return false;
   }
-  return std::ranges::all_of(sizes,
-                             [this](const auto& entry) { return has_segment(entry.first, entry.second); });
+  return has_segments(sizes);
 }
 
 void FrameLog::remove_segments(Tick tick_count, std::span<const TickRange> kept_ranges) {

@@ -107,6 +107,10 @@ class FrameLog {
 
   /// Locks the index, loading it on first use.
   std::unique_lock<std::mutex> lock_index();
+  /// On first use, finds the segments that earlier logs have written. `mutex_` must be locked.
+  void list_stored_segments();
+  /// Indexes those, without a lock on `mutex_`.
+  void index_stored_segments();
   void index_frame(uint32_t segment, const Location& location);
   /// The extents of the block that has `tick`, oldest first. The index must be locked.
   std::ranges::subrange<std::vector<Extent>::iterator> find_extents(Generation generation, Tick tick);
@@ -128,8 +132,14 @@ class FrameLog {
   const uint64_t run_;
   const uint64_t segment_size_;
 
+  /// Held while the stored segments are indexed, and taken before `mutex_`. Appends do not wait for it.
+  std::mutex indexing_mutex_;
   std::mutex mutex_;
+  std::optional<std::vector<uint32_t>> stored_segments_;
+  /// Until it is set, only the holder of `indexing_mutex_` uses the index.
   bool is_indexed_ = false;
+  /// The frames that were synced before that, with their segments.
+  std::vector<std::pair<uint32_t, Location>> unindexed_frames_;
   /// By generation and block.
   std::vector<Extent> extents_;
   /// It may wrap.

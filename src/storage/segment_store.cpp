@@ -245,10 +245,15 @@ void SegmentStore::load_index(ByteReader& reader) {
 
 BatchSet SegmentStore::list_history_batches(uint64_t tag) const {
   HistoryIndex& index = *history_index_;
-  const std::lock_guard lock(index.mutex);
+  const std::lock_guard listing_lock(index.listing_mutex);
+  std::unique_lock lock(index.mutex);
   if (const uint64_t count = history_log_->get_removal_count(); index.removal_count != count) {
     index.keys.clear();
-    visit_history([&](BatchKey key, const Record& record) { index.keys[record.header.region].add(key); });
+    lock.unlock();
+    std::map<uint64_t, BatchSet> keys;
+    visit_history([&](BatchKey key, const Record& record) { keys[record.header.region].add(key); });
+    lock.lock();
+    for (const auto& [found_tag, found_keys] : keys) index.keys[found_tag] += found_keys;
     index.removal_count = count;
   }
   return index.keys[tag];
@@ -257,16 +262,21 @@ BatchSet SegmentStore::list_history_batches(uint64_t tag) const {
 std::vector<Bytes> SegmentStore::read_history_batches(const BatchSet& keys, uint64_t tag) const {
   std::vector<Bytes> payloads;
   OpenSegment segment;
+  const auto read_records = [&](BatchKey key) {
+    std::vector<Record> records = read_history_records(key, segment);
+    std::erase_if(records, [tag](const Record& record) { return record.header.region != tag; });
+    return records;
+  };
   for (const BatchInterval& interval : list_history_batches(tag) & keys) {
     for (BatchKey key = interval.lower(); key < interval.upper(); ++key) {
-      const std::lock_guard lock(history_index_->mutex);
-      std::vector<Record> records = read_history_records(key, segment);
-      std::erase_if(records, [tag](const Record& record) { return record.header.region != tag; });
+      std::vector<Record> records = read_records(key);
       if (records.empty()) {
-        history_index_->keys[tag].subtract(key);
-      } else {
-        payloads.push_back(std::move(records.front().payload));
+        // A new copy may have been synced meanwhile.
+        const std::lock_guard lock(history_index_->mutex);
+        records = read_records(key);
+        if (records.empty()) history_index_->keys[tag].subtract(key);
       }
+      if (!records.empty()) payloads.push_back(std::move(records.front().payload));
     }
   }
   return payloads;

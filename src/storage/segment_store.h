@@ -105,9 +105,11 @@ class SegmentStore {
                const std::string& name_prefix);
 
   struct HistoryIndex {
-    std::mutex mutex;
+    /// Guards `removal_count`, and is taken before `mutex`. Appends do not wait for it.
+    std::mutex listing_mutex;
     /// FrameLog::get_removal_count when `keys` was built; absent before.
     std::optional<uint64_t> removal_count;
+    std::mutex mutex;
     /// By tag.
     std::map<uint64_t, BatchSet> keys;
   };
