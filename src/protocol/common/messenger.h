@@ -86,6 +86,9 @@ class Messenger {
   void start_call(const Address& address, Channel channel, wire::Envelope envelope, SharedBytes payload,
                   Duration timeout, ReplyHandler handler);
 
+  /// The calls that this process has started.
+  uint64_t get_call_count() const { return next_call_id_ - process_id_; }
+
   /// Fails the calls to `address`, and its calls to this process whose response may have been lost. To be
   /// called after each loss of a connection to `address`, too.
   void fail_calls(const Address& address);

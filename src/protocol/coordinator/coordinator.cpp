@@ -72,7 +72,7 @@ class CoordinatorMachine final : public Coordinator {
         leadership_(environment, metadata_store, config,
                     {[this] { change_role(); }, [this] { return get_fitness(); },
                      [this] { return membership_.count_running_nodes(); }}),
-        node_client_(messenger_, membership_, config.max_table_send_bytes),
+        node_client_(environment, messenger_, membership_, config.max_table_send_bytes),
         run_table_(leadership_, metadata_store),
         fence_(environment, config, messenger_, leadership_, run_table_),
         follower_(environment, leadership_, messenger_, files_),

@@ -34,6 +34,9 @@ struct InventoryScan {
   bool is_complete = true;
 };
 
+/// Calls its argument when a run may call all nodes, which may be at once.
+using BroadcastAdmission = std::function<void(std::function<void()>)>;
+
 /// Calls its argument when a scan may fetch its history batches.
 using FetchAdmission = std::function<void(std::function<void()>)>;
 

@@ -21,7 +21,8 @@ constexpr Duration kSurplusDelay = 10s;
 }  // namespace
 
 Repairer::Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
-                   const Committer& committer, SharedTicks shared_ticks, Tick wide_checkpoint_interval_ticks)
+                   const Committer& committer, SharedTicks shared_ticks, Tick wide_checkpoint_interval_ticks,
+                   BroadcastAdmission admit_broadcast)
     : environment_(environment),
       node_client_(node_client),
       request_(std::move(request)),
@@ -29,6 +30,7 @@ Repairer::Repairer(Environment& environment, const NodeClient& node_client, wire
       has_catalog_(committer.get_durable_tick_count() == 0),
       shared_ticks_(std::move(shared_ticks)),
       wide_checkpoint_interval_ticks_(wide_checkpoint_interval_ticks),
+      admit_broadcast_(std::move(admit_broadcast)),
       checkpoint_membership_version_(node_client.get_membership().get_version()),
       scheduler_(environment) {
   if (committer.get_durable_tick_count() > 0) request_audit();
@@ -80,10 +82,16 @@ void Repairer::schedule_round(Duration delay) {
 }
 
 void Repairer::start_round_if_due() {
-  if (is_auditing_ || !round_time_) return;
+  if (is_auditing_ || awaits_admission_ || !round_time_) return;
   if (*round_time_ > scheduler_.get_time()) {
     return scheduler_.start_timer(*round_time_ - scheduler_.get_time(), [this] { start_round_if_due(); });
   }
+  awaits_admission_ = true;
+  admit_broadcast_(scheduler_.guard_callback([this] { start_admitted_round(); }));
+}
+
+void Repairer::start_admitted_round() {
+  awaits_admission_ = false;
   round_time_.reset();
   is_auditing_ = true;
   if (ancestor_repair_ == AncestorRepair::kEnded) ancestor_repair_ = AncestorRepair::kScanned;

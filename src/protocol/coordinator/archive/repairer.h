@@ -26,7 +26,8 @@ class Repairer {
 
   /// A `wide_checkpoint_interval_ticks` of zero makes no wide checkpoints.
   Repairer(Environment& environment, const NodeClient& node_client, wire::InventoryRequest request,
-           const Committer& committer, SharedTicks shared_ticks, Tick wide_checkpoint_interval_ticks);
+           const Committer& committer, SharedTicks shared_ticks, Tick wide_checkpoint_interval_ticks,
+           BroadcastAdmission admit_broadcast);
 
   /// Schedules a round of all ticks, after a delay in which a recovery or a restart can finish.
   void request_audit();
@@ -90,6 +91,7 @@ class Repairer {
 
   void schedule_round(Duration delay);
   void start_round_if_due();
+  void start_admitted_round();
   wire::InventoryRequest make_request(Tick first_tick) const;
   /// Scans the nodes, and audits the ticks from `first_tick`.
   void start_round(Tick first_tick);
@@ -120,6 +122,7 @@ class Repairer {
   std::vector<std::function<void()>> catalog_callbacks_;
   const SharedTicks shared_ticks_;
   const Tick wide_checkpoint_interval_ticks_;
+  const BroadcastAdmission admit_broadcast_;
   /// As of the last start_wide_checkpoint_if_due.
   Tick wide_checkpoint_tick_ = kNoTick;
   AncestorRepair ancestor_repair_ = AncestorRepair::kNotRequested;
@@ -139,6 +142,7 @@ class Repairer {
   uint64_t recomputed_batch_count_ = 0;
   std::optional<Time> loss_time_;
   std::optional<Time> round_time_;
+  bool awaits_admission_ = false;
   bool is_auditing_ = false;
   /// The source of each transfer in progress.
   std::multiset<NodeId> transfer_sources_;

@@ -81,6 +81,8 @@ class RunArchive {
   /// `compared` is the loaded archive of RecordQuery::compared_run, or null. Both need a record catalog.
   void read_records(RecordQuery query, RunArchive* compared, Callback<std::vector<Bytes>> callback);
   void handle_membership_change();
+  /// Whether the holders, the scrubs and the search for batches do not reflect the membership yet.
+  bool has_unexamined_members() const { return has_unexamined_members_; }
 
   /// Whether a client has yet to supply ticks, so that the run is not computed.
   bool awaits_upload() const {
@@ -106,7 +108,7 @@ class RunArchive {
   /// Whether those batches end an earlier incarnation, so that they may have commit marks which the metadata
   /// store has lost.
   bool may_lack_marks() const { return may_lack_marks_; }
-  bool is_searching_for_batches() const { return pending_search_count_ > 0; }
+  bool is_searching_for_batches() const { return has_unexamined_members_ || pending_search_count_ > 0; }
   /// Whether an audit that began now could count copies that are damaged or of an outdated history.
   bool has_unverified_copies() const;
   /// Whether the archive may not reflect the nodes' disks yet.
@@ -141,6 +143,10 @@ class RunArchive {
   RunArchive* find_longest_sibling() const;
   Repairer* find_ancestor_repairer() const;
   void check_upload() const;
+  /// As BroadcastAdmission.
+  void admit_broadcast(std::function<void()> task);
+  void request_member_examination();
+  void examine_members();
   void start_initial_scrubs();
   void search_for_unknown_batches();
 
@@ -167,6 +173,7 @@ class RunArchive {
   /// The incarnation of each node whose history batches are known, or are being fetched.
   std::map<NodeId, int64_t> scanned_incarnations_;
   size_t pending_search_count_ = 0;
+  bool has_unexamined_members_ = false;
   bool has_unknown_batches_ = false;
   bool may_lack_marks_ = false;
   bool is_mark_requested_ = false;

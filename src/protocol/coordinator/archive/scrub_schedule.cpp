@@ -13,15 +13,21 @@ constexpr Duration kInitialRetryDelay = std::chrono::seconds(1);
 
 ScrubSchedule::ScrubSchedule(Environment& environment, const NodeClient& node_client,
                              const RunTable& run_table, Duration interval, wire::ScrubRequest request,
-                             ResultHandler handler)
+                             ResultHandler handler, BroadcastAdmission admit_broadcast)
     : node_client_(node_client),
       run_table_(run_table),
       interval_(interval),
       request_(std::move(request)),
       handler_(std::move(handler)),
+      admit_broadcast_(std::move(admit_broadcast)),
       retry_delay_(interval / kRetriesPerInterval),
       scheduler_(environment) {
-  scheduler_.start_timer(retry_delay_, [this] { start_due_scrubs(); });
+  schedule_due_scrubs();
+}
+
+void ScrubSchedule::schedule_due_scrubs() {
+  scheduler_.start_timer(
+      retry_delay_, [this] { admit_broadcast_(scheduler_.guard_callback([this] { start_due_scrubs(); })); });
 }
 
 void ScrubSchedule::start_initial_scrubs(bool is_empty, const std::function<void()>& request_audit) {
@@ -41,9 +47,11 @@ void ScrubSchedule::start_initial_scrubs(bool is_empty, const std::function<void
         return;
       }
       scrubbed_incarnations_.erase(node);
-      scheduler_.start_timer(kInitialRetryDelay, [this, node, request_audit] {
-        scrubbing_nodes_.extract(node);
-        start_initial_scrubs(false, request_audit);
+      failed_nodes_.push_back(node);
+      if (failed_nodes_.size() > 1) return;
+      scheduler_.start_timer(kInitialRetryDelay, [this, request_audit] {
+        admit_broadcast_(
+            scheduler_.guard_callback([this, request_audit] { retry_initial_scrubs(request_audit); }));
       });
     };
     node_client_.start_call(id, Channel::kControl, envelope, nullptr, kScrubTimeout,
@@ -51,11 +59,16 @@ void ScrubSchedule::start_initial_scrubs(bool is_empty, const std::function<void
   }
 }
 
+void ScrubSchedule::retry_initial_scrubs(const std::function<void()>& request_audit) {
+  for (const NodeId node : std::exchange(failed_nodes_, {})) scrubbing_nodes_.extract(node);
+  start_initial_scrubs(false, request_audit);
+}
+
 void ScrubSchedule::start_due_scrubs() {
   for (const auto& [id, member] : node_client_.get_membership().get_members()) {
     if (member.can_serve_reads() && due_times_[id] <= scheduler_.get_time()) start_scrub(member);
   }
-  scheduler_.start_timer(retry_delay_, [this] { start_due_scrubs(); });
+  schedule_due_scrubs();
 }
 
 void ScrubSchedule::start_scrub(const Member& member) {

@@ -15,7 +15,8 @@ class ScrubSchedule {
 
   /// `request` names the run, then its ancestors.
   ScrubSchedule(Environment& environment, const NodeClient& node_client, const RunTable& run_table,
-                Duration interval, wire::ScrubRequest request, ResultHandler handler);
+                Duration interval, wire::ScrubRequest request, ResultHandler handler,
+                BroadcastAdmission admit_broadcast);
 
   /// Has each node of a new incarnation verify what it has found on its disk, and then calls `request_audit`.
   /// If `is_empty`, the run has no records yet, and the present incarnations need no scrub.
@@ -26,7 +27,9 @@ class ScrubSchedule {
   const std::multiset<NodeId>& get_scrubbing_nodes() const { return scrubbing_nodes_; }
 
  private:
+  void schedule_due_scrubs();
   void start_due_scrubs();
+  void retry_initial_scrubs(const std::function<void()>& request_audit);
   void start_scrub(const Member& member);
 
   const NodeClient& node_client_;
@@ -34,6 +37,7 @@ class ScrubSchedule {
   const Duration interval_;
   const wire::ScrubRequest request_;
   const ResultHandler handler_;
+  const BroadcastAdmission admit_broadcast_;
   /// Before a node's first scrub, and after one that was interrupted.
   const Duration retry_delay_;
   /// Time::max() during a scrub.
@@ -42,6 +46,8 @@ class ScrubSchedule {
   /// The incarnation of each node whose initial scrub is complete or in progress.
   std::map<NodeId, int64_t> scrubbed_incarnations_;
   std::multiset<NodeId> scrubbing_nodes_;
+  /// Those of them whose scrub has failed, until the retry.
+  std::vector<NodeId> failed_nodes_;
   Scheduler scheduler_;
 };
 

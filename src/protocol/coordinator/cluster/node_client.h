@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/common/table_relay.h"
-#include "protocol/coordinator/cluster/membership.h"
+#include "protocol/coordinator/cluster/broadcast_pacer.h"
 
 namespace throng {
 
@@ -9,8 +9,14 @@ namespace throng {
 /// can neither quarantine one nor assign it a generation.
 class NodeClient {
  public:
-  NodeClient(Messenger& messenger, Membership& membership, size_t max_table_send_bytes)
-      : messenger_(messenger), membership_(membership), max_table_send_bytes_(max_table_send_bytes) {}
+  NodeClient(Environment& environment, Messenger& messenger, Membership& membership,
+             size_t max_table_send_bytes)
+      : messenger_(messenger),
+        membership_(membership),
+        max_table_send_bytes_(max_table_send_bytes),
+        pacer_(environment, messenger, membership) {}
+
+  BroadcastPacer& get_pacer() { return pacer_; }
 
   const Membership& get_membership() const { return membership_; }
   Membership& edit_membership() { return membership_; }
@@ -53,6 +59,7 @@ class NodeClient {
   Messenger& messenger_;
   Membership& membership_;
   const size_t max_table_send_bytes_;
+  BroadcastPacer pacer_;
 };
 
 }  // namespace throng

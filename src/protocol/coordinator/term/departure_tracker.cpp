@@ -140,7 +140,8 @@ CopyEvidence DepartureTracker::check_goal(NodeId node, RunArchive& archive, bool
     return CopyEvidence::kNone;
   goal.are_records_handed_over = !audit.needed_leaving_nodes.contains(node);
   const ManifestReplicator* const replicator = archive.get_source().find_replicator();
-  return goal.are_records_handed_over && log.is_handed_over(goal.batch_count) &&
+  return goal.are_records_handed_over && !archive.has_unexamined_members() &&
+                 log.is_handed_over(goal.batch_count) &&
                  (replicator == nullptr || replicator->is_handed_over())
              ? CopyEvidence::kHandedOver
              : CopyEvidence::kAudited;

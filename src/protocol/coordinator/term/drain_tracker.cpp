@@ -114,7 +114,7 @@ std::vector<NodeId> DrainTracker::list_dispensable_nodes(const std::set<NodeId>&
   for (const auto& [run, archive] : archives_) {
     if (!archive->get_error().empty()) continue;
     const auto number = audit_numbers_.find(run);
-    if (number == audit_numbers_.end() || !archive->is_loaded() ||
+    if (number == audit_numbers_.end() || !archive->is_loaded() || archive->has_unexamined_members() ||
         archive->get_repairer().get_audit_number() < number->second || !is_repair_complete(*archive)) {
       evidence.copies = CopyEvidence::kNone;
       break;
