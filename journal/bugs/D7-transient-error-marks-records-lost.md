@@ -12,9 +12,10 @@
   | Syncing the segments of a killed process | Frames that were only in the page cache counted as copies |
   | `read_message_file` | A manifest, the tombstones or the node's identity seemed absent, and the tombstones could be overwritten |
   | A read during the removal of surplus copies | The old segment was gone, so a record that had moved was marked as lost. The read now starts again |
-  | EIO that passes | It still counts as damage, because nothing tells it from a bad sector. A scrub now reads the marked records too, and lists those that verify |
+  | EIO that passes | It still counts as damage, because nothing tells it from a bad sector. A scrub reads the marked records too, and lists those that verify. So does an audit after a failed read, during a drain or departure, or while ticks are lost |
 
-- **Rejected:** Reading the marked records again for each inventory. A bad sector can take seconds, and would delay every audit.
-- **Cost:** A scrub reads the damaged records again. No format or message has changed.
-- **Remains:** If both holders of a record return EIO for a moment, it counts as lost until their next scrub or restart, and a drain meanwhile does not copy it.
-- **Tests:** `TransientErrorTest`, `DiskFaultTest.AShortageOfDescriptorsLosesNoRecordInALaterDrain` and `DiskFaultTest.AScrubRestoresARecordWhoseReadErrorHasPassed`.
+- **Rejected:** Reading the marked records again for each inventory. A bad sector can take seconds, and would delay every audit. The audits above stop after four records that still fail, and start at another each time.
+- **Cost:** A scrub reads the damaged records again. `InventoryRequest` has a further field.
+- **Remains:** On a disk that also has four or more lastingly damaged records of the run, an audit may miss a record whose error has passed. The next scrub lists it.
+- **Tests:** `TransientErrorTest`, `DiskFaultTest.AShortageOfDescriptorsLosesNoRecordInALaterDrain`, `AScrubRestoresARecordWhoseReadErrorHasPassed`,
+  `AReadErrorThatHasPassedOnBothHoldersLosesNoRecord` and `LeavingNodesCopyARecordWhoseReadErrorHasPassed`.

@@ -126,5 +126,40 @@ SIMULATION_TEST(DiskFaultTest, AScrubRestoresARecordWhoseReadErrorHasPassed) {
   EXPECT_EQ(cluster.count_refill_segments(), 0);
 }
 
+/// Both holders of a finished run fail a read with EIO. A disk check that met the error would index the run
+/// again, so the fault starts after one.
+void fail_reads_between_disk_checks(TestCluster& cluster) {
+  cluster.start_run();
+  cluster.finish_run();
+  bool has_disk_check = false;
+  cluster.get_nodes()[0].disk.open_listener = [&](const std::string&) { has_disk_check = true; };
+  cluster.run_until("a disk check opens a file", [&] { return has_disk_check; });
+  cluster.run_for(100ms);
+  for (Server& node : cluster.get_nodes()) fail_opens(node.disk, std::errc::io_error);
+  cluster.start_read(*cluster.find_leader(), kRun, 100, kEverywhere, [](bool) {});
+  cluster.run_for(100ms);
+  for (Server& node : cluster.get_nodes()) node.disk.open_listener = nullptr;
+}
+
+SIMULATION_TEST(DiskFaultTest, AReadErrorThatHasPassedOnBothHoldersLosesNoRecord) {
+  TestCluster cluster({2, 2, 1});
+  fail_reads_between_disk_checks(cluster);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_status().under_replicated_record_count, 0);
+  cluster.run_for(1min);
+  EXPECT_EQ(cluster.count_refill_segments(), 0);
+}
+
+SIMULATION_TEST(DiskFaultTest, LeavingNodesCopyARecordWhoseReadErrorHasPassed) {
+  TestCluster cluster({2, 2, 1});
+  fail_reads_between_disk_checks(cluster);
+  for (const std::string host : {"new-host-0", "new-host-1"}) cluster.add_node(host);
+  for (const int node : {0, 1}) cluster.give_notice(cluster.get_nodes()[node]);
+  cluster.run_until("the nodes exit",
+                    [&] { return !cluster.get_nodes()[0].process && !cluster.get_nodes()[1].process; });
+  for (const int node : {0, 1}) EXPECT_TRUE(cluster.get_nodes()[node].has_exited_as_dispensable);
+  cluster.check_disks(kRun, 2);
+}
+
 }  // namespace
 }  // namespace throng

@@ -48,7 +48,9 @@ void Repairer::report_missing_record(NodeId node, Generation generation, Tick ti
   const bool is_listed =
       std::ranges::count(catalog_->find_holders(generation, tick, {.key = region}), node) != 0;
   if (is_listed) ++damage_report_count_;
-  if (is_listed || std::ranges::none_of(audit_.lost_ticks, has_tick)) request_audit();
+  if (!is_listed && std::ranges::any_of(audit_.lost_ticks, has_tick)) return;
+  has_failed_read_ = true;
+  request_audit();
 }
 
 void Repairer::report_scrub_damage() {
@@ -127,12 +129,19 @@ void Repairer::load_catalog(std::function<void()> callback) {
 void Repairer::start_round(Tick first_tick) {
   // The records of these ticks were durable before any node lists its inventory.
   const Tick tick_count = committer_.get_durable_tick_count();
+  bool has_leaving_node = false;
+  bool has_draining_node = false;
+  for (const auto& [id, member] : node_client_.get_membership().get_members()) {
+    has_leaving_node |= member.is_leaving && member.is_reachable;
+    has_draining_node |= member.is_draining && member.is_reachable;
+  }
+  wire::InventoryRequest request = make_request(first_tick);
+  // A disk's error may have passed, and its node may have the last copy.
+  request.set_retries_unreadable_records(std::exchange(has_failed_read_, false) || has_draining_node ||
+                                         !audit_.lost_ticks.empty());
   // Without a second host, the pending ticks may be committed only after a leaving node has exited.
-  const bool has_leaving_node = std::ranges::any_of(
-      node_client_.get_membership().get_members(),
-      [](const auto& entry) { return entry.second.is_leaving && entry.second.is_reachable; });
   scan_nodes(
-      node_client_, scheduler_, make_request(first_tick), nullptr,
+      node_client_, scheduler_, request, nullptr,
       [this, first_tick, tick_count, checkpoint_tick = checkpoint_tick_,
        pending_spans = has_leaving_node ? committer_.list_pending_spans()
                                         : std::vector<RecordSpan>()](TaskResult<InventoryScan>& result) {

@@ -130,6 +130,8 @@ class Repairer {
   uint64_t checkpoint_membership_version_;
   bool has_checkpoint_damage_ = false;
   uint64_t damage_report_count_ = 0;
+  /// Whether a read has missed a record since the last round began.
+  bool has_failed_read_ = false;
   /// For the next round. A request for all ticks resets it, also during a round.
   Tick settled_tick_count_ = 0;
   /// As in AuditInputs.

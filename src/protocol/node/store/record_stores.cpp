@@ -15,6 +15,8 @@ namespace {
 
 /// Bounds the node's file descriptors.
 constexpr size_t kMaxOpenStoreCount = 16;
+/// Per store and inventory, because each read of a bad sector can take seconds.
+constexpr size_t kMaxFailedRetryCount = 4;
 
 /// One result per region, from the first store for which `read` does not return a missing one.
 template <typename Read, typename IsMissing>
@@ -112,6 +114,19 @@ Generation RecordStores::get_max_generation(const Lineage& lineage) {
   return generation;
 }
 
+void RecordStores::retry_unreadable_records(const SegmentStore& store) {
+  std::vector<RecordId> ids = store.list_unreadable_records();
+  if (ids.empty()) return;
+  // Lasting damage must not always hide the same records.
+  std::ranges::rotate(ids, ids.begin() + static_cast<ptrdiff_t>(mix_bits(++retry_count_) % ids.size()));
+  size_t failure_count = 0;
+  for (const RecordId& id : ids) {
+    std::set<uint64_t> missing_regions = {id.region};
+    store.take_whole_records(id.generation, id.tick, missing_regions);
+    if (!missing_regions.empty() && ++failure_count == kMaxFailedRetryCount) return;
+  }
+}
+
 void RecordStores::list_spans(const wire::InventoryRequest& request, wire::Inventory& inventory) {
   const Retention retention{.interval_ticks = request.retention_interval_ticks(),
                             .thinned_tick_count = request.thinned_tick_count()};
@@ -123,6 +138,7 @@ void RecordStores::list_spans(const wire::InventoryRequest& request, wire::Inven
     const TickRange ticks{request.first_tick(), tick_count == kNoTick ? kNoTick : tick_count - 1};
     const auto stores = get_run_stores(request.lineage(index));
     for (const auto& store : stores) {
+      if (request.retries_unreadable_records()) retry_unreadable_records(*store);
       const std::vector<RecordSpan> store_spans = join_retained_spans(store->list_spans(ticks), retention);
       std::ranges::copy(store_spans, std::back_inserter(spans));
       if (has_retired_directories && store == stores.front())

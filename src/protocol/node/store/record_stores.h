@@ -83,6 +83,7 @@ class RecordStores {
   std::vector<std::shared_ptr<SegmentStore>> get_run_stores(RunId run);
   /// Sets the spans and the repair spans of `inventory`.
   void list_spans(const wire::InventoryRequest& request, wire::Inventory& inventory);
+  void retry_unreadable_records(const SegmentStore& store);
   wire::Inventory build_inventory(const wire::InventoryRequest& request);
   /// A process that was killed may have left frames in the page cache only, which must not count as copies.
   /// Returns whether `directory` has segments.
@@ -98,6 +99,7 @@ class RecordStores {
   std::atomic<bool> has_disk_failed_ = false;
   /// Its value at the last detect_loss.
   bool is_failure_reported_ = false;
+  std::atomic<uint64_t> retry_count_ = 0;
   std::mutex mutex_;
   std::set<std::weak_ptr<SegmentStore>, std::owner_less<>> unverified_stores_;
   std::map<RunId, std::vector<std::shared_ptr<SegmentStore>>> stores_;
