@@ -113,6 +113,7 @@ class CoordinatorMachine final : public Coordinator {
     status.has_lease = status.is_confirmed;
     status.is_confirmed &=
         !fence_.is_registration_pending() && !fence_.has_waiting_nodes() && !term_->restorer.has_lost_runs();
+    status.is_confirmed &= !leadership_.may_have_missed_restore() || term_->has_merged_reachable_nodes;
     // Without a cluster ID, nothing names the absent nodes that may have the manifest of an unlisted run.
     if (leadership_.get_cluster_id() == 0)
       status.is_confirmed &= term_->queue.get_sweeper().get_unlisted_runs().empty();
@@ -258,6 +259,8 @@ class CoordinatorMachine final : public Coordinator {
     RunSubmitter submitter;
     RunListRestorer restorer;
     Scheduler scheduler;
+    /// Whether RunQueue::has_merged_reachable_nodes has held in this term.
+    bool has_merged_reachable_nodes = false;
   };
 
   std::unique_ptr<RunArchive> make_archive(RunId run) {
@@ -485,6 +488,8 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void catch_up_with_nodes() {
+    if (leadership_.may_have_missed_restore() && !term_->has_merged_reachable_nodes)
+      term_->has_merged_reachable_nodes = term_->queue.has_merged_reachable_nodes();
     if (fence_.has_waiting_nodes() || term_->restorer.has_lost_runs()) {
       run_table_.set_may_lack_writes(true);
     } else if (run_table_.may_lack_writes() && term_->queue.has_merged_all_nodes()) {

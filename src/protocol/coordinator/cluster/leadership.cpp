@@ -17,6 +17,8 @@ constexpr Duration kForeignStoreWarningInterval = 30s;
 /// The leader counts from the start of its write, and a standby from when it has read the value.
 constexpr Duration kLeaseDuration = 800ms;
 constexpr Duration kLeaseMargin = 50ms;
+/// The metadata store may have been restored in a longer interval between two answers.
+constexpr Duration kMaxObservationInterval = 1s;
 // A standby counts successful polls, not time, so that a stall of its own process or of the metadata store
 // does not depose a working leader.
 constexpr int kTakeoverPollCount = 10;
@@ -142,6 +144,7 @@ void Leadership::examine_state(const MetadataStore::Value& value) {
   // changes the value is known to be of this cluster.
   has_seen_write_ |= std::exchange(has_read_state_, true) && is_changed;
   if (!has_seen_write_) state_.clear_leader_url();
+  observe_write(state_, is_changed);
   if (is_changed) lease_start_ = scheduler_.get_time() + kLeaseDuration + kLeaseMargin;
   observe_generation(Generation(state_.last_generation()));
   if (rival_term_ > state_.last_generation() && scheduler_.get_time() < rival_end_) {
@@ -150,6 +153,14 @@ void Leadership::examine_state(const MetadataStore::Value& value) {
   } else if (should_take_over(is_changed)) {
     begin_term();
   }
+}
+
+void Leadership::observe_write(const wire::ClusterState& state, bool is_changed) {
+  observed_write_ = std::max(observed_write_, {state.term(), state.sequence()});
+  const Time now = scheduler_.get_time();
+  const bool is_late = now - std::exchange(observation_time_, now) > kMaxObservationInterval;
+  // A leader that writes after the gap has found its previous write, or has begun a term.
+  has_observation_gap_ = is_late || (has_observation_gap_ && !is_changed);
 }
 
 bool Leadership::accept_cluster_id() {
@@ -167,10 +178,12 @@ bool Leadership::accept_cluster_id() {
 }
 
 void Leadership::begin_term() {
-  const bool is_behind =
-      state_.cluster_id() != get_cluster_id() || observed_generation_ > state_.last_generation();
+  const bool is_behind = state_.cluster_id() != get_cluster_id() ||
+                         observed_generation_ > state_.last_generation() ||
+                         observed_write_ > std::pair(state_.term(), state_.sequence());
+  may_have_missed_restore_ = has_observation_gap_ && has_seen_write_;
   if (is_behind || !has_seen_write_) raise_incarnation();
-  // A restore within one term leaves no trace in the numbers.
+  // A new process finds no trace of a restore within one term.
   const bool may_be_restored = state_.cluster_id() != 0 || (!config_.is_transient && !state_.runs().empty());
   if (is_behind || (!has_seen_write_ && may_be_restored)) state_.set_may_lack_writes(true);
   if (state_.cluster_id() == 0 && state_.known_nodes().empty()) state_.set_admits_unknown_directories(true);
@@ -254,6 +267,7 @@ void Leadership::verify_write() {
 void Leadership::complete_write() {
   stored_value_ = std::exchange(written_value_, std::nullopt);
   stored_state_.Swap(&written_state_);
+  observe_write(stored_state_, true);
   lease_end_ = write_start_time_ + kLeaseDuration;
   if (!std::exchange(is_leader_, true)) {
     spdlog::info("leading the cluster in term {}", state_.term());

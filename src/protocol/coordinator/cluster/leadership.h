@@ -41,6 +41,10 @@ class Leadership {
   /// since before this call; never, if this leader is deposed first.
   void confirm_leadership(std::function<void()> callback);
 
+  /// For the leader: whether it did not observe the metadata store for some time after its predecessor's last
+  /// write, so that only the nodes can show a restore of the store.
+  bool may_have_missed_restore() const { return may_have_missed_restore_; }
+
   /// On the leader, this includes edits that are not stored yet. On a standby, the leader's URL is empty
   /// until it has seen a write.
   const wire::ClusterState& get_state() const { return state_; }
@@ -91,6 +95,8 @@ class Leadership {
   /// `value` is valid only if `outcome` is a success.
   void finish_poll(MetadataStore::Outcome outcome, const MetadataStore::Value& value);
   void examine_state(const MetadataStore::Value& value);
+  /// Notes that the metadata store holds `state`.
+  void observe_write(const wire::ClusterState& state, bool is_changed);
   /// Logs the refusal of a foreign store.
   bool accept_cluster_id();
   void begin_term();
@@ -114,6 +120,11 @@ class Leadership {
   wire::ClusterState state_;
   wire::ClusterState stored_state_;
   Generation observed_generation_{};
+  /// The highest term and sequence that the metadata store has held, and when it last answered.
+  std::pair<uint64_t, uint64_t> observed_write_{};
+  Time observation_time_{};
+  bool has_observation_gap_ = false;
+  bool may_have_missed_restore_ = false;
   uint64_t own_cluster_id_ = 0;
   /// The last term that this process has drawn.
   Term own_term_{};

@@ -104,6 +104,13 @@ void Membership::send_ping(Member& member) {
                            is_lost ? share_bytes(Bytes(kLinkProbeBytes)) : nullptr);
 }
 
+void Membership::request_echoes(Time min_echo_time) {
+  for (auto& [id, member] : members_) {
+    if (member.is_reachable && !member.ping.silence && member.ping.echoed_stamp < min_echo_time)
+      send_ping(member);
+  }
+}
+
 Member* Membership::register_member(const wire::Envelope& envelope) {
   const Address& address = envelope.sender();
   const wire::Heartbeat& heartbeat = envelope.heartbeat();

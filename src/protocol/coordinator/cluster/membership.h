@@ -35,6 +35,10 @@ class Membership {
   /// Sends pings and applies timeouts; call it every timing::kCheckInterval.
   void check_members();
 
+  /// Pings the reachable members that have answered no message from `min_echo_time` on, unless one is
+  /// pending.
+  void request_echoes(Time min_echo_time);
+
   /// Takes a node out of service, for longer each time.
   void quarantine_node(const Quarantine& quarantine);
   /// Keeps only `run` off a node, and ends the node's part in it.

@@ -40,10 +40,12 @@ uint64_t NodeRegistry::describe_nodes(wire::NodeList& node_list) const {
   return checksum;
 }
 
-std::set<NodeId> NodeRegistry::list_absent_nodes() const {
+std::set<NodeId> NodeRegistry::list_absent_nodes(Time min_echo_time) const {
   std::set<NodeId> nodes = list_expected_nodes();
-  std::erase_if(nodes, [this](NodeId node) {
-    return !is_silent(node) && membership_.find_member(reporters_.at(node))->is_reachable;
+  std::erase_if(nodes, [&](NodeId node) {
+    if (is_silent(node)) return false;
+    const Member& reporter = *membership_.find_member(reporters_.at(node));
+    return reporter.is_reachable && reporter.ping.echoed_stamp >= min_echo_time;
   });
   return nodes;
 }

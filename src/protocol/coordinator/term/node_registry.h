@@ -32,8 +32,8 @@ class NodeRegistry {
   bool is_silent(NodeId node) const { return !reporters_.contains(node); }
   /// The silent nodes that are not released.
   std::set<NodeId> list_silent_nodes() const;
-  /// The same with the unreachable ones.
-  std::set<NodeId> list_absent_nodes() const;
+  /// The same with the unreachable ones, and those that have answered no message from `min_echo_time` on.
+  std::set<NodeId> list_absent_nodes(Time min_echo_time = Time::min()) const;
   /// An acknowledged change is on two hosts, so only such nodes can be its only holders.
   bool may_span_two_hosts(const std::set<NodeId>& nodes) const;
 

@@ -224,20 +224,21 @@ RunArchive& RunQueue::get_archive(RunId run) {
 }
 
 void RunQueue::confirm_absence(RunId run, const Callback<>& callback) {
-  await_holdings(run, scheduler_.get_time() + kHoldingsTimeout, callback);
+  await_holdings(run, scheduler_.get_time(), callback);
 }
 
-void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callback) {
+void RunQueue::await_holdings(RunId run, Time start_time, const Callback<>& callback) {
   const wire::RunEntry* const entry = run_table_.find_entry(run);
   const auto refuse = [&](std::string_view reason) {
     callback(std::make_exception_ptr(UnavailableError("run {:016x} is not listed: {}", run, reason)));
   };
   if (entry != nullptr && !entry->is_deleted()) return refuse("it is being added");
-  if (entry == nullptr && sweeper_.is_pending()) {
-    if (scheduler_.get_time() >= deadline) return refuse("the nodes have not reported their runs");
-    return scheduler_.start_timer(kInventoryPollInterval,
-                                  [=, this] { await_holdings(run, deadline, callback); });
-  }
+  const auto wait_for_nodes = [&] {
+    if (scheduler_.get_time() >= start_time + kHoldingsTimeout)
+      return refuse("the nodes have not reported their runs");
+    scheduler_.start_timer(kInventoryPollInterval, [=, this] { await_holdings(run, start_time, callback); });
+  };
+  if (entry == nullptr && sweeper_.is_pending()) return wait_for_nodes();
   if (entry == nullptr && sweeper_.is_recoverable(run))
     return refuse(
         "the metadata store has lost it, and it is being listed again; `throng cluster recover` says why if "
@@ -245,9 +246,16 @@ void RunQueue::await_holdings(RunId run, Time deadline, const Callback<>& callba
   if (entry == nullptr && sweeper_.get_unlisted_runs().contains(run))
     return refuse(
         "no reachable node has its manifest; start all nodes and run `throng cluster recover`, or delete it");
-  if (const std::optional<std::string> reason = sweeper_.get_registry().describe_absent_holders();
-      entry == nullptr && reason && !sweeper_.has_tombstone(run))
-    return refuse(*reason + ", or drain them");
+  if (entry == nullptr && !sweeper_.has_tombstone(run)) {
+    const NodeRegistry& registry = sweeper_.get_registry();
+    if (const std::optional<std::string> reason = registry.describe_absent_holders())
+      return refuse(*reason + ", or drain them");
+    // Since their inventories, the nodes may have stored the run for the leader of a second store.
+    if (registry.may_span_two_hosts(registry.list_absent_nodes(start_time))) {
+      node_client_.edit_membership().request_echoes(start_time);
+      return wait_for_nodes();
+    }
+  }
   callback(std::make_exception_ptr(UnknownRunError(run)));
 }
 
@@ -291,7 +299,7 @@ RunArchive* RunQueue::find_loaded_archive(RunId run) {
   return entry != archives_.end() && entry->second->is_loaded() ? entry->second.get() : nullptr;
 }
 
-bool RunQueue::has_merged_all_nodes() const {
+bool RunQueue::has_merged_reachable_nodes() const {
   const auto may_lack_ticks = [](const auto& entry) {
     RunArchive& archive = *entry.second;
     // A run may have been cancelled before the nodes with its history answered.
@@ -299,9 +307,12 @@ bool RunQueue::has_merged_all_nodes() const {
     return archive.is_loaded() ? archive.is_searching_for_batches() || archive.may_lack_marks()
                                : archive.is_loading();
   };
+  return !sweeper_.is_pending() && std::ranges::none_of(archives_, may_lack_ticks);
+}
+
+bool RunQueue::has_merged_all_nodes() const {
   const NodeRegistry& registry = sweeper_.get_registry();
-  return !sweeper_.is_pending() && !registry.may_span_two_hosts(registry.list_absent_nodes()) &&
-         std::ranges::none_of(archives_, may_lack_ticks);
+  return !registry.may_span_two_hosts(registry.list_absent_nodes()) && has_merged_reachable_nodes();
 }
 
 RunStatus RunQueue::describe_run(const wire::RunEntry& entry) const {

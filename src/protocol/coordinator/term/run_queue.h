@@ -29,8 +29,8 @@ class RunQueue {
 
   /// Throws UnknownRunError for a run that is not listed, and Error for one that cannot be loaded.
   RunArchive& get_archive(RunId run);
-  /// Answers with UnknownRunError if `run` is deleted, or if the nodes of all hosts but one answer and none
-  /// knows of it. Otherwise it answers with UnavailableError.
+  /// Answers with UnknownRunError if `run` is deleted, or if the nodes of all hosts but one still follow this
+  /// leader and none knows of it. Otherwise it answers with UnavailableError.
   void confirm_absence(RunId run, const Callback<>& callback);
   /// Throws InputError if nothing shows that `node` has been in the cluster, and UnavailableError while
   /// something still may.
@@ -42,7 +42,9 @@ class RunQueue {
   bool is_manifest_updating(RunId run) const {
     return archives_.contains(run) && archives_.at(run)->get_source().is_updating();
   }
-  /// Whether the entries reflect the runs, deletions and commit marks of the nodes of all hosts but one.
+  /// Whether the entries reflect the runs, deletions and commit marks of the reachable nodes.
+  bool has_merged_reachable_nodes() const;
+  /// The same for the nodes of all hosts but one.
   bool has_merged_all_nodes() const;
   /// Stops the run's generation, if it has one, at once.
   void stop_run(RunId run) { run_scheduler_.stop_run(run); }
@@ -54,7 +56,7 @@ class RunQueue {
   void describe_cluster(ClusterStatus& status) const;
 
  private:
-  void await_holdings(RunId run, Time deadline, const Callback<>& callback);
+  void await_holdings(RunId run, Time start_time, const Callback<>& callback);
   /// RunArchive::is_committing_after_end, unless no commit can complete for lack of placement nodes.
   bool awaits_last_commit(RunId run) const;
   void update_archives();
@@ -72,7 +74,7 @@ class RunQueue {
   /// `entry` is stored, because a change of leader takes back every other state.
   RunStatus describe_run(const wire::RunEntry& entry) const;
 
-  const NodeClient& node_client_;
+  NodeClient& node_client_;
   RunTable& run_table_;
   const ArchiveFactory make_archive_;
   RunArchives archives_;
