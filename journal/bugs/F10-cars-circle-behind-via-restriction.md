@@ -1,9 +1,13 @@
-# F10: cars circle for ever behind `via` restrictions
-
-**Open.** No fix has been built.
+# F10: cars circle for ever behind `via` restrictions (fixed)
 
 - **Found by** the evacuation tester (a model), in 1 of about 600 random networks.
-- **Symptom.** Three restrictions leave a route with two U-turns on a road of 36 m. Three cars leave by it. Of ten cars none does, and the run reaches its `duration`.
-  The tester also saw cars on Monaco drive the same kilometre several times.
-- **Cause.** A guess: both directions of the short road fill and form a blocked cycle, whose escape turns (`choose_escape_turn`) lead back into the restriction.
-- **Test,** expected to fail: `KnownIssueTest.TenVehiclesLeaveByARouteWithUTurnsBehindViaRestrictions`. No test shows the case of Monaco.
+- **Symptom.** Three restrictions leave a route with two U-turns on a road of 36 m. Three cars left by it. Of ten cars none did, and the run reached its `duration`.
+- **Cause,** from the trajectories. Both directions of the road filled and formed a blocked cycle. The head before the second U-turn escaped by its only other turn, which led back into the
+  restriction. A car from outside, which had right of way over the U-turn, took the freed room, so every car escaped in its turn.
+- **Fix.** A vehicle that enters a `via` road leaves room for one that is about to make a U-turn into it, so the cycle does not fill. No escape turn is taken whose fastest route leads back to
+  the vehicle's street (`does_route_return`); it parks instead. The ten cars leave in 124 s.
+- **Failed attempts.** Leaving room for U-turns on all two-way roads favoured cars that turn round in a queue: 13 of 600 circled in a grid, where the test allows 6. Leaving one spare place does nothing on a lane for
+  one car, where 80 cars took 5,540 s by parking; they take 612 s now.
+- **Cost.** A blocked cycle whose only escapes lead back is freed after 60 s instead of 15 s.
+- **Tests.** `UTurnCycle.*`.
+- **Not checked.** The tester also saw cars on Monaco drive the same kilometre several times.

@@ -1,10 +1,18 @@
-# F6: a short lane drop is no bottleneck, and a single track with side streets has two lanes
-
-**Open.** No fix has been built. The causes come from reading the code.
+# F6: a short lane drop is no bottleneck, and a single track with side streets has two lanes (fixed)
 
 - **Found by** the evacuation tester (a model).
-- **Symptom.** One lane passes at most 2,400 cars per hour. In the tests, a lane of 15 m between roads of three lanes passes 4,660, and a single track with a
-  side street every 50 m passes 3,860 in both directions together. The times are too short.
-- **Causes.** No street fits on the short road, so its ends become one junction. `choose_source_lanes` counts the lanes before and after that junction, and not those on the
-  movement's path. `SingleTrack` makes each way of under 56 m between two junctions a passing place, however many follow each other.
-- **Tests,** expected to fail: `KnownIssueTest.AShortLaneDropPassesTheFlowOfOneLane` and `ASingleTrackWithCloseSideStreetsPassesTheFlowOfOneLane`.
+- **Symptom.** One lane passes at most 2,400 cars per hour. A lane of 15 m between roads of three lanes passed 4,660, and a single track with a
+  side street every 50 m passed 3,860 in both directions together. So did any single track under 56 m, and two lanes before a fork passed three lanes of traffic.
+- **Causes.** No street fits on a short road, so its ends become one junction, whose turns cut across it. Nothing counted its lanes. A single track under 56 m between
+  two vertices was a passing place with two lanes, however many followed each other.
+- **Fix.**
+  - A movement merges into as many lanes as the narrowest road on its path has (`count_path_lanes`), which makes the junction a zipper.
+  - Turns of different movements conflict if they use one lane of a road within the junction (`road_bottlenecks.cpp`).
+  - The two directions of a passing place conflict at its vertices. One without a fork at either end is one junction.
+  - The passing places of a longer track hold at least two cars. With one, 200 cars took 888 s on a bridge of 57 m, and take 369 s now.
+- **Result.** 200 cars take 403 to 410 s through one lane of 3 to 250 m between three, and 365 to 447 s in both directions over a single track of 3 to 200 m.
+- **Cost.** Where a map gives a road within a junction too few lanes, that road now limits the junction. Origins and destinations on a bridge under 56 m move to its ends.
+- **Wrong turn.** The separation of turns from [F7](F7-junctions-halve-capacity.md) at first moved the two directions of a long single track apart, and so gave it two lanes.
+- **Tests.** `CapacitySweep.ALaneDropOfAnyLengthPassesTheFlowOfOneLane`, `TheBranchesOfAForkShareTheLanesOfANarrowerRoadBeforeIt`, `ASingleTrackOfAnyLengthPassesTheFlowOfOneLane` and
+  `ASingleTrackWithSideStreetsPassesTheFlowOfOneLane`.
+- **Limit.** With side streets under 25 m apart, a single track is a chain of large junctions: 200 cars take 619 s at 20 m and 2,675 s at 10 m, for 396 s at 50 m.

@@ -1,21 +1,40 @@
-# F7: a junction after a merge, or a ramp at some angles, halves the capacity
-
-**Open.** No fix has been built. The causes come from reading the code.
+# F7: a junction after a merge, or a ramp at some angles, halves the capacity (fixed)
 
 - **Found by** the evacuation tester (a model).
-- **Symptom.** Each layout below should take about as long as its reference. The tests are in `KnownIssueTest`, and expected to fail.
+- **Symptom.** The times are for 100 cars per lane, over sweeps of 15 to 25 lengths or angles.
 
-  | Layout | Reference | Time ratio | Test |
+  | Layout | Before | After | Cause |
   | --- | --- | --- | --- |
-  | A side street 30 m after a zipper | 300 m | 1.6 | `ASideStreetShortlyAfterAMergeKeepsItsCapacity` |
-  | A bridge of one lane and 30 m | 300 m | 1.6 | `AShortBridgeOfOneLaneIsNoSlowerThanALongOne` |
-  | An on-ramp with its own lane, at 6 degrees | 20 degrees | 2.0 | `AnOnRampWithItsOwnLaneKeepsTheCapacityAtASmallAngle` |
-  | The same as an off-ramp | 20 degrees | 1.8 | `AnOffRampWithItsOwnLaneKeepsTheCapacityAtASmallAngle` |
-  | Two streets into two lanes, at 30 degrees | 20 degrees | 1.9 | `TwoStreetsThatKeepTheirLanesMergeAtFullCapacityAtThirtyDegrees` |
-  | A two-way road that bends by 49 degrees at a side street | No bend | 1.7 | `OpposedLanesKeepTheirCapacityWhereARoadBendsAtASideStreet` |
-  | A street that splits at a median within 10 m | 20 m | 1.9 | `OpposedLanesKeepTheirCapacityWhereAStreetSplitsAtAMedian` |
+  | A side street 3 to 250 m after a zipper | 398 to 839 s | 398 to 429 s | 1, 2 |
+  | An on-ramp with its own lane, at 2 to 50 degrees | 175 to 355 s | 175 s | 3 |
+  | The same as an off-ramp | 180 to 330 s | 180 s | 3 |
+  | Two streets that keep their lanes, at 2 to 100 degrees | 192 to 394 s | 192 to 193 s | 3 |
+  | A street that splits at a median within 2 to 50 m | 193 to 375 s | 193 s | 3 |
+  | A road of two lanes that bends by up to 110 degrees at a side street | 193 to 398 s | 193 to 230 s | 4 |
+  | Side streets every 10 to 40 m | 182 to 322 s | 182 to 224 s | 5 |
 
-- **Cause of the first two.** `LaneIndex::measure_room_mm` counts a car against the short street from its grant at the zipper, which it requests 51 m ahead. The street's room
-  therefore limits the grants in flight.
-- **Cause of the others.** The lanes of each road are centred on its line, so the two turns bend towards each other near the vertex. `list_turn_conflicts` makes them a
-  crossing, and the streams alternate.
+- **Causes and fixes.**
+  1. A zipper before a lane shorter than its request distance gave no gap credit, so its queues took turns from rest. The credit now continues along the vehicle's path.
+  2. The room of a short lane limited the grants of the zipper. Without crossing streams, such a turn needs no room (`Turn::is_room_exempt`).
+  3. The lanes of each road are centred on its line, so turns that need not cross bent into each other. A relaxation moves them apart (`road_turn_separation.cpp`), and the
+     swept bodies decide whether its result is kept.
+  4. From 45 degrees on, the side street was the straightest movement, and the major road kept one lane. The movement that keeps the road's priority now gets the lanes.
+  5. A car claimed a street for one car until it was near the next junction. It now requests that junction at once (`Turn::is_requested_early`), within the range that the junction already read.
+- **Wrong guesses.** The first entry blamed the room for all of the first row, and the curves for the bend. The constant 644 s from 22 to 55 m was cause 1.
+- **Failed attempts.**
+
+  | Attempt | Result |
+  | --- | --- |
+  | Early requests in place of the exemption | 520 to 645 s at some lengths |
+  | Early requests on all streets under 35 m | A roundabout of 30 m and two lanes took 1,063 s for 641 s |
+  | The exemption for every zipper with a turn over 25 m | A motorway ramp took 1,131 s for 1,071 s |
+  | An exempt grant frees its room on the lane before, like any other | The junction before admitted cars that then stood in it. One of 100 random districts took 5,332 s for 1,092 s |
+
+- **Cost.** Each of the two flags takes an unused byte of `Turn`, so earlier world files open, and keep their junctions. Porto Alegre with 30,000 cars needs the same CPU time, and its times
+  for 50% and 95% change by about 1%. Its last car leaves after 2,820 to 2,900 s instead of 2,570 to 2,640 s, at the south-western exits. That remains without the fixes of F6 and of causes 4 and 5, so it probably
+  comes from routes that the other fixes made faster; this was not isolated.
+- **Tests.** `CapacitySweep.*` and `ShortRoads.ADenseGridIsNoSlowerThanOneWithLongerStreets`.
+- **Open,** with tests that are expected to fail.
+  - A fork 14 m or more after a drop from three lanes to two takes 1.5 to 1.7 times as long as a nearer one, since drivers choose a lane only for the next junction:
+    `KnownIssueTest.AForkShortlyAfterADropToTwoLanesKeepsItsCapacity`.
+  - A grid of signals with blocks of 25 m takes 2.9 times as long as with 45 m: `AGridOfSignalsIsNoSlowerWithShortStreets`.

@@ -16,4 +16,4 @@
 - **No fix is left for the fourth.** Ignoring blocked links after any opening would trap vehicles for good behind a blockage that lasts, to save one a detour.
 - **The fifth stays.** A third or two thirds of the births' tolerance for detours gave 158 to 196 s, and was not kept. Undoing the absorption restores a worse bug, V2.
 - **Expected failures.** `KnownIssueTest.VehiclesUseALinkAsSoonAsItsBlockageEnds` shows the fourth: 5 of 30 cars take the detour.
-  `ADenseGridIsNoSlowerThanOneWithLongerStreets` is a grid like the fifth: with blocks of 12 m it takes 1.47 times as long as with 45 m.
+  `ADenseGridIsNoSlowerThanOneWithLongerStreets` is a grid like the fifth, and passes since the fix of [F7](F7-junctions-halve-capacity.md).

@@ -179,10 +179,14 @@ struct Turn {
   uint32_t wrong_lane_count = 0;
   /// The turn into `to_lane` that closes a short cycle of one-way streets, if that is another; or kNoIndex.
   uint32_t feeder = kNoIndex;
-  /// Nonzero if it merges with equal priority into a lane that is long enough for the gap credit.
-  uint16_t is_zipper = 0;
+  /// Nonzero if it merges with equal priority at a zipper.
+  uint8_t is_zipper = 0;
+  /// Nonzero if it needs no room on `to_lane`. Only a zipper without crossing streams has such turns.
+  uint8_t is_room_exempt = 0;
   /// Nonzero if it leads from another street onto one of a roundabout.
-  uint16_t enters_roundabout = 0;
+  uint8_t enters_roundabout = 0;
+  /// Nonzero if a vehicle requests it as soon as it has a grant to enter `from_lane`, which is short.
+  uint8_t is_requested_early = 0;
   /// In RoadNetwork::priorities, followed by one for each further phase of its junction.
   uint32_t first_priority = 0;
   /// Ascending by turn.

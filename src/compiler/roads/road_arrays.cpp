@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "compiler/roads/road_bottlenecks.h"
 #include "compiler/roads/road_sweeps.h"
 
 namespace throng {
@@ -182,6 +183,7 @@ class ArrayBuilder {
     std::vector<std::vector<std::vector<TurnConflict>>> conflicts(network.junctions.size());
     pool.run_loop(conflicts.size(), [&](size_t junction, size_t) {
       conflicts[junction] = list_turn_conflicts(network, network.junctions[junction]);
+      add_bottleneck_conflicts(map_, movements_, network, network.junctions[junction], conflicts[junction]);
     });
     auto turn = arrays_.turns.begin();
     for (const std::vector<TurnConflict>& list : conflicts | std::views::join)

@@ -25,6 +25,8 @@ struct JunctionArm {
   LaneSegment last_segment;
   /// Those of its way, up to the junction's first node; the last is at the junction.
   std::vector<uint32_t> roads;
+  /// Its room would limit the flow if each vehicle claimed it until the usual request.
+  bool is_short = false;
 
   bool is_listed_in(std::span<const uint32_t> listed) const {
     return std::ranges::find_first_of(roads, listed) != roads.end();
@@ -96,6 +98,9 @@ class ControlBuilder {
     JunctionArm arm = {street, 0, plan.lanes.paths[0].back(),
                        list_roads({arc, plan.span.begin_mm, movements[0].path.spans[0].end_mm})};
     arm.rank = compute_rank(arc, arm.roads, arm.roads.back());
+    // Room for two cars, and for four on a single track, where a gap in a platoon turns the direction.
+    const Way& way = map_.graph.get_way(arc);
+    arm.is_short = !way.is_roundabout && plan.lanes.get_length_mm() < (way.is_single_track ? 35500 : 20300);
     for (size_t lane = 0; lane < plan.lanes.paths.size(); ++lane) {
       for (const MovementPlan& movement : movements) {
         const ArcSpan& exit = movement.path.spans.back();
@@ -290,14 +295,23 @@ class ControlBuilder {
            });
   }
 
+  /// Whether the lane after the zipper's `turn` has too little room for the vehicles that hold a grant while
+  /// they interleave and drive the roads within the junction.
+  bool does_room_limit_grants(size_t turn) const {
+    return arrays_.lanes[turns_[turn].to_lane].length_mm < kRoomHorizonMm ||
+           !arm_turns_[turn].movement->path.get_inner_spans().empty();
+  }
+
   void add_priorities(const JunctionSpec* spec) {
     const bool is_zipper_specified = spec != nullptr && spec->control == JunctionSpec::Control::kZipper;
     const bool has_ranks = !is_zipper_specified && has_rank_conflict();
     std::vector<uint8_t>& priorities = phases_.emplace_back();
     for (const size_t turn : list_turns()) priorities.push_back(compute_priority(turn, has_ranks));
+    const bool has_crossing =
+        has_rival_pair([&](size_t turn, size_t other) { return are_crossing(turn, other); });
     bool is_zipper = is_zipper_specified;
     if (spec == nullptr && !has_ranks) {
-      is_zipper = !has_rival_pair([&](size_t turn, size_t other) { return are_crossing(turn, other); });
+      is_zipper = !has_crossing;
       // The vehicles on a cycle precede those that join it.
       for (const size_t turn : list_turns()) {
         if (turns_[turn].feeder == kNoIndex || priorities[turn] != kMajorPriority ||
@@ -308,13 +322,15 @@ class ControlBuilder {
       }
     }
     for (const size_t turn : list_turns()) {
+      turns_[turn].is_requested_early =
+          arms_[arm_turns_[turn].arm].is_short && priorities[turn] == kMajorPriority ? 1 : 0;
       if (!is_zipper || !is_merging(turn)) continue;
       junction_.control = JunctionControl::kZipper;
-      const int32_t step_mm = turns_[turn].max_step_mm;
-      turns_[turn].is_zipper = arrays_.lanes[turns_[turn].to_lane].length_mm >
-                                       compute_request_distance_mm(JunctionControl::kZipper, step_mm, step_mm)
-                                   ? 1
-                                   : 0;
+      turns_[turn].is_zipper = 1;
+      if (has_crossing || !does_room_limit_grants(turn)) continue;
+      for (Turn& other : turns_) {
+        if (other.to_lane == turns_[turn].to_lane) other.is_room_exempt = 1;
+      }
     }
   }
 

@@ -79,11 +79,12 @@ class SingleTrack {
  public:
   explicit SingleTrack(const Way& way) {
     constexpr int32_t kPassingLengthMm = 36000;
+    // Holds two cars. With one, the two directions would alternate car by car.
+    constexpr int32_t kMinPassingLengthMm = 19500;
     constexpr int32_t kMaxSharedLengthMm = 60000 + 2 * kTaperLengthMm;
-    constexpr int32_t kMinWayLengthMm = 56000;
     const int32_t length_mm = way.get_length_mm();
-    if (!way.is_single_track || length_mm < kMinWayLengthMm) return;
-    const int32_t end_length_mm = std::min(kPassingLengthMm, length_mm / 4);
+    if (!way.is_single_track || way.is_passing_place()) return;
+    const int32_t end_length_mm = std::clamp(length_mm / 4, kMinPassingLengthMm, kPassingLengthMm);
     const int32_t total_mm = length_mm - 2 * end_length_mm + kPassingLengthMm;
     const int32_t period_count = (total_mm - 1) / (kMaxSharedLengthMm + kPassingLengthMm) + 1;
     for (int32_t period = 0; period < period_count; ++period) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "compiler/roads/road_bypasses.h"
+#include "compiler/roads/road_turn_separation.h"
 
 namespace throng {
 namespace {
@@ -36,11 +37,19 @@ class MovementPlanner {
           movement.turns[lane].path = make_turn_path(street, lane, movement);
       }
     }
+    separate_turns(layout_, entries_, movements_);
   }
 
  private:
   int32_t count_lanes(uint32_t street) const {
     return static_cast<int32_t>(streets_[street].lanes.paths.size());
+  }
+  /// The least number of lanes on the path of `movement`, after the street that it leaves.
+  int32_t count_path_lanes(const MovementPlan& movement) const {
+    int32_t lane_count = count_lanes(movement.path.to_street);
+    for (const ArcSpan& span : movement.path.get_inner_spans())
+      lane_count = std::min(lane_count, static_cast<int32_t>(map_.graph.get_lane_count(span.arc)));
+    return lane_count;
   }
   const LaneSegment& get_last_segment(uint32_t street) const {
     return streets_[street].lanes.paths[0].back();
@@ -79,8 +88,23 @@ class MovementPlanner {
                                               from.compute_lateral_mm(to)});
   }
 
-  /// The lanes of `street` that are meant for `movement`. The straightest movement has as many as it can use.
-  /// The others on each side of it share the spare ones, or its outer lane.
+  /// The only one of `regular`, the movements of a street other than U-turns, that stays on a road of the
+  /// street's priority while all others lead to a lower one; or null.
+  const MovementPlan* find_major_movement(std::span<const MovementPlan* const> regular) const {
+    const auto get_priority = [&](const WayPart& part) { return map_.scenario.roads[part.road].priority; };
+    const int32_t own_priority = get_priority(map_.graph.list_parts(regular[0]->path.spans[0].arc).back());
+    const MovementPlan* major = nullptr;
+    for (const MovementPlan* movement : regular) {
+      const int32_t priority = get_priority(map_.graph.list_parts(movement->path.spans.back().arc).front());
+      if (priority < own_priority) continue;
+      if (priority > own_priority || major != nullptr) return nullptr;
+      major = movement;
+    }
+    return major;
+  }
+
+  /// The lanes of `street` that are meant for `movement`. The major or else the straightest movement has as
+  /// many as it can use. The others on each side of it share the spare ones, or its outer lane.
   LaneRange choose_source_lanes(uint32_t street, const MovementPlan& movement) const {
     const int32_t lane_count = count_lanes(street);
     std::vector<const MovementPlan*> regular;
@@ -91,26 +115,25 @@ class MovementPlanner {
     if (movement.is_u_turn()) return {lane_count - 1, 1};
     // Vehicles keep their lane through a roundabout, whichever of its movements is the straightest.
     if (layout_.is_on_roundabout(movement.path.to_street)) return {0, lane_count};
-    if (layout_.is_on_roundabout(street))
-      return {0, std::min(lane_count, count_lanes(movement.path.to_street))};
+    if (layout_.is_on_roundabout(street)) return {0, std::min(lane_count, count_path_lanes(movement))};
+    const MovementPlan* major = find_major_movement(regular);
     const MovementPlan& main =
-        *std::ranges::min(regular, {}, [](auto* other) { return std::abs(other->angle); });
+        major != nullptr ? *major
+                         : *std::ranges::min(regular, {}, [](auto* other) { return std::abs(other->angle); });
+    const bool has_main = major != nullptr || main.is_straight();
     const auto is_kerb_side = [&](const MovementPlan& other) {
-      return main.is_straight() ? compute_order_key(street, other) < compute_order_key(street, main)
-                                : other.angle < 0;
+      return has_main ? compute_order_key(street, other) < compute_order_key(street, main) : other.angle < 0;
     };
     int32_t kerb_weight = 0;
     int32_t center_weight = 0;
     for (const MovementPlan* other : regular) {
-      if (other == &main && main.is_straight()) continue;
-      const bool is_minor = main.is_straight() && !other->is_straight();
-      (is_kerb_side(*other) ? kerb_weight : center_weight) +=
-          is_minor ? 1 : count_lanes(other->path.to_street);
+      if (other == &main && has_main) continue;
+      const bool is_minor = has_main && !other->is_straight();
+      (is_kerb_side(*other) ? kerb_weight : center_weight) += is_minor ? 1 : count_path_lanes(*other);
     }
-    const int32_t main_count =
-        main.is_straight() ? std::min(lane_count, count_lanes(main.path.to_street)) : 0;
+    const int32_t main_count = has_main ? std::min(lane_count, count_path_lanes(main)) : 0;
     const int32_t kerb_count = (lane_count - main_count) * kerb_weight / (kerb_weight + center_weight);
-    if (main.is_straight() && movement.path.to_street == main.path.to_street) return {kerb_count, main_count};
+    if (has_main && movement.path.to_street == main.path.to_street) return {kerb_count, main_count};
     if (is_kerb_side(movement)) return {0, std::max(kerb_count, 1)};
     const int32_t center_count = std::max(lane_count - main_count - kerb_count, 1);
     return {lane_count - center_count, center_count};
@@ -138,18 +161,24 @@ class MovementPlanner {
         weight = std::max(weight, other.is_straight() ? 2 : 1);
       }
     }
-    if (kerb_weight == center_weight) return kerb_weight == 0 ? 0 : 1;
-    return kerb_weight > center_weight ? 2 : 0;
+    if (kerb_weight != center_weight) return kerb_weight > center_weight ? 2 : 0;
+    if (kerb_weight != 0) return 1;
+    if (count_path_lanes(movement) == count_lanes(movement.path.to_street)) return 0;
+    // After a narrower road, it keeps to the lanes that are in line with that road.
+    return map_.graph.get_way(movement.path.spans.back().arc).is_oneway() ? 1 : 2;
   }
 
   void add_turns(uint32_t street, MovementPlan& movement) const {
     const LaneRange source = choose_source_lanes(street, movement);
     const int32_t target_count = count_lanes(movement.path.to_street);
+    const int32_t path_count = count_path_lanes(movement);
     const int32_t first_target =
-        std::max(target_count - source.count, 0) * count_kerb_side_halves(street, movement) / 2;
+        (target_count - std::min(source.count, path_count)) * count_kerb_side_halves(street, movement) / 2;
+    // The turns merge into as many lanes as the narrowest road of the path has.
+    const int32_t min_target = std::min(first_target, target_count - path_count);
     for (int32_t lane = 0; lane < count_lanes(street); ++lane) {
       TurnPlan& turn = movement.turns.emplace_back();
-      turn.to_lane = std::clamp(first_target + lane - source.first, 0, target_count - 1);
+      turn.to_lane = std::clamp(first_target + lane - source.first, min_target, min_target + path_count - 1);
       turn.wrong_lane_count =
           std::abs(lane - std::clamp(lane, source.first, source.first + source.count - 1));
     }

@@ -353,6 +353,18 @@ std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout,
   return collect_in_parallel<WayOverlap>(pool, movements.size(), add_street_overlaps, 256);
 }
 
+size_t count_touching_pairs(std::span<const TurnPaths> turns,
+                            std::span<const std::array<uint32_t, 2>> pairs) {
+  std::vector<std::optional<TurnSweep>> sweeps(turns.size());
+  const auto ensure_sweep = [&](uint32_t index) -> const TurnSweep& {
+    std::optional<TurnSweep>& sweep = sweeps[index];
+    return sweep ? *sweep : sweep.emplace(turns[index].from, turns[index].turn, turns[index].to);
+  };
+  return std::ranges::count_if(pairs, [&](const std::array<uint32_t, 2>& pair) {
+    return ensure_sweep(pair[0]).find_clear_offset_mm(ensure_sweep(pair[1]), std::nullopt).has_value();
+  });
+}
+
 std::vector<std::vector<TurnConflict>> list_turn_conflicts(const RoadNetwork& network,
                                                            const Junction& junction) {
   const std::span<const Turn> turns = junction.turns.select_from(network.turns);

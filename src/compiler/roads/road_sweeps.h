@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -18,6 +19,16 @@ std::vector<WayOverlap> list_tight_bends(const RoadMap& map, ThreadPool& pool);
 std::vector<WayOverlap> list_swept_overlaps(const RoadLayout& layout,
                                             std::span<const std::vector<MovementPlan>> movements,
                                             ThreadPool& pool);
+
+/// The path of a turn, with those of the lanes before and after it.
+struct TurnPaths {
+  LanePath from;
+  LanePath turn;
+  LanePath to;
+};
+
+/// The number of `pairs`, which are indices of `turns` without a common lane, on which two cars can touch.
+size_t count_touching_pairs(std::span<const TurnPaths> turns, std::span<const std::array<uint32_t, 2>> pairs);
 
 /// By turn of `junction`: its conflicts. It does not read RoadNetwork::conflicts.
 std::vector<std::vector<TurnConflict>> list_turn_conflicts(const RoadNetwork& network,

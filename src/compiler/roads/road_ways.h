@@ -39,6 +39,9 @@ struct Way {
 
   bool is_oneway() const { return lane_counts[1] == 0; }
   int32_t get_length_mm() const { return center.back().get_end_offset_mm(); }
+  /// Whether it is a single track that is too short for a shared part between two passing places. Its two
+  /// directions exclude each other at its nodes instead.
+  bool is_passing_place() const { return is_single_track && get_length_mm() < 56000; }
   int32_t get_half_width_mm() const {
     return static_cast<int32_t>(lane_counts[0] + lane_counts[1]) * kLaneWidthMm / 2;
   }

@@ -238,7 +238,8 @@ class ZoneFinder {
 
   void absorb_short_gaps(std::span<const uint32_t> gaps) {
     for (const uint32_t gap : gaps) {
-      if (measure_spare_mm(gap) < 0) try_absorb_gaps({gap}, kMaxJunctionDiameterMm);
+      if (measure_spare_mm(gap) < 0 || is_isolated_passing_place(zones_[gap].way))
+        try_absorb_gaps({gap}, kMaxJunctionDiameterMm);
     }
   }
 
@@ -300,6 +301,14 @@ class ZoneFinder {
     const std::optional<LaneSegment> first = find_through_direction(graph_.ways[way].nodes[0], way);
     const std::optional<LaneSegment> second = find_through_direction(graph_.ways[way].nodes[1], way);
     return first && second && compute_cosine(*first, *second) < -0.8;
+  }
+
+  /// Whether `way` is a Way::is_passing_place with no fork at either end, such as a narrow bridge. Vehicles
+  /// pass each other before it.
+  bool is_isolated_passing_place(uint32_t way) const {
+    return graph_.ways[way].is_passing_place() &&
+           std::ranges::all_of(graph_.ways[way].nodes,
+                               [&](uint32_t node) { return graph_.node_arcs[node].size() == 2; });
   }
 
   JunctionZones list_zones() {

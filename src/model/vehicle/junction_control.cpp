@@ -26,6 +26,23 @@ bool is_turn_awaited(const Traffic& traffic, uint32_t turn) {
          traffic.network.lanes[lane].length_mm - head->front_mm < kVehicleSpacingMm;
 }
 
+/// Whether `turn` enters the two-way `via` road of a restriction, and the head of an opposite lane plans a
+/// U-turn into the same lane. Only such a road can be on one route twice.
+bool is_u_turn_planned(const Traffic& traffic, const Turn& turn) {
+  const RoadNetwork& network = traffic.network;
+  const Street& street = network.get_street(turn.to_lane);
+  if (street.restricted_nodes.count == 0 || street.opposite == kNoIndex ||
+      street.opposite == network.lanes[turn.from_lane].street)
+    return false;
+  const Street& opposite = network.streets[street.opposite];
+  return std::ranges::any_of(opposite.lanes.list_indices(), [&](uint32_t lane) {
+    const LaneEntry* head = traffic.lanes.find_head(lane);
+    return head != nullptr && head->vehicle->planned_turn != kNoIndex &&
+           network.turns[head->vehicle->planned_turn].to_lane == turn.to_lane &&
+           traffic.is_in_junction_range(*head);
+  });
+}
+
 /// The room of a small ring on the lanes that are as far from the kerb as `lane`.
 int32_t measure_ring_room_mm(const Traffic& traffic, uint32_t lane) {
   const RoadNetwork& network = traffic.network;
@@ -102,12 +119,18 @@ bool has_turn_room(const Traffic& traffic, const Vehicle& vehicle, const Turn& t
                 compute_claim_mm(vehicle.length_mm) + kCarClaimMm);
   }
   // A vehicle that enters a cycle leaves room for one that is on it.
-  if (turn.feeder != kNoIndex &&
-      (vehicle.count_standing_seconds(traffic.get_second()) < kYieldTimeoutSeconds ||
-       is_turn_awaited(traffic, turn.feeder))) {
+  const bool is_overdue = vehicle.count_standing_seconds(traffic.get_second()) >= kYieldTimeoutSeconds;
+  if (turn.feeder != kNoIndex && (!is_overdue || is_turn_awaited(traffic, turn.feeder)))
+    spare_count = std::max(spare_count, 1);
+  if (is_u_turn_planned(traffic, turn)) {
+    // U-turns make the road a cycle. Until the timeout, a lane for one car stays free for the U-turn too.
+    if (!is_overdue &&
+        traffic.lanes.measure_room_mm(turn.to_lane) < compute_claim_mm(vehicle.length_mm) + kCarClaimMm)
+      return false;
     spare_count = std::max(spare_count, 1);
   }
-  return traffic.lanes.has_room(turn.to_lane, vehicle.length_mm, spare_count);
+  return (turn.is_room_exempt != 0 && spare_count == 0) ||
+         traffic.lanes.has_room(turn.to_lane, vehicle.length_mm, spare_count);
 }
 
 const LaneEntry* find_conflict_holder(const Traffic& traffic, const Vehicle& vehicle, const Turn& turn) {
@@ -196,7 +219,8 @@ void JunctionControls::collect_heads(const Traffic& traffic, const Junction& jun
     const Vehicle& vehicle = *entry->vehicle;
     const Street& street = network.get_street(lane);
     const int32_t distance_mm = street.length_mm - entry->front_mm;
-    if (distance_mm > compute_detection_distance_mm(junction.control, street.max_step_mm, entry->step_mm) ||
+    if ((distance_mm > compute_detection_distance_mm(junction.control, street.max_step_mm, entry->step_mm) &&
+         !traffic.is_requesting_early(*entry)) ||
         vehicle.planned_turn == kNoIndex || !traffic.routes.is_turn_open(vehicle.planned_turn) ||
         traffic.routes.find_closed_offset_mm(lane, entry->front_mm) <= street.length_mm ||
         !has_turn_room(traffic, vehicle, network.turns[vehicle.planned_turn], 0,
@@ -282,8 +306,9 @@ void JunctionControls::grant_turn(const Traffic& traffic, const Head& head, Driv
   int32_t step_mm = (head.distance_mm + turn.length_mm) / kTicksPerDecision;
   if (const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane); !entries.empty()) {
     const LaneEntry& leader = entries.back();
-    const LaneEntry merging = {.front_mm = -turn.length_mm - head.distance_mm,
-                               .zipper_length_mm = turn.is_zipper != 0 ? turn.length_mm : 0};
+    const LaneEntry merging = {
+        .front_mm = -turn.length_mm - head.distance_mm,
+        .zipper_length_mm = compute_zipper_length_mm(traffic.network, turn, entry.zipper_length_mm)};
     const int32_t gap_mm = leader.offset_mm - merging.front_mm;
     if (gap_mm < (turn.is_zipper != 0 ? 1 - vehicle.length_mm : 0)) return;
     if (gap_mm < compute_leader_range_mm(entry.step_mm)) {

@@ -31,8 +31,8 @@ void LaneIndex::load_vehicles(const RoadNetwork& network, std::span<const Vehicl
       keys_.push_back({part.lane, static_cast<uint32_t>(keys_.size())});
       unsorted_entries_.push_back({part.lane, part.offset_mm, front_mm, vehicle.step_mm, part.turn,
                                    zipper_length_mm, path_index++, &vehicle});
-      const bool is_zipper = part.turn != kNoIndex && network.turns[part.turn].is_zipper != 0;
-      zipper_length_mm = is_zipper ? network.turns[part.turn].length_mm : 0;
+      if (part.turn != kNoIndex)
+        zipper_length_mm = compute_zipper_length_mm(network, network.turns[part.turn], zipper_length_mm);
     });
   }
   sorter_.sort_keys(keys_, network.lanes.size());
@@ -86,7 +86,8 @@ int32_t LaneIndex::measure_room_mm(uint32_t lane, int32_t start_mm) const {
   int32_t room_mm = compute_capacity_mm(network_->lanes[lane], start_mm);
   for (const LaneEntry& entry : find_followers(lane, start_mm + room_mm - kStandstillGapMm - 1)) {
     if (start_mm > 0 && entry.offset_mm < start_mm) break;
-    if (!entry.has_grant()) room_mm -= compute_claim_mm(entry.front_mm - entry.offset_mm);
+    if (!entry.has_grant() || network_->turns[entry.turn].is_room_exempt != 0)
+      room_mm -= compute_claim_mm(entry.front_mm - entry.offset_mm);
   }
   return room_mm;
 }

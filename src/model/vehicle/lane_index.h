@@ -18,7 +18,7 @@ struct LaneEntry {
   int32_t step_mm = 0;
   /// The granted turn from the lane, or kNoIndex.
   uint32_t turn = kNoIndex;
-  /// The length of the zipper's turn that leads into the lane; otherwise 0.
+  /// From the stop line of the last zipper in the vehicle's path to the start of the lane; 0 without one.
   int32_t zipper_length_mm = 0;
   /// The number of lanes before this one in the vehicle's path.
   uint32_t path_index = 0;
@@ -34,6 +34,16 @@ struct LaneEntry {
   /// Whether the vehicle stays on the lane until it gets a grant, and so holds up those behind it.
   bool needs_grant() const { return !has_grant() && vehicle->planned_arrival == kNoIndex; }
 };
+
+/// The LaneEntry::zipper_length_mm on the lane after `turn`, given `previous_length_mm` on the lane before
+/// it.
+inline int32_t compute_zipper_length_mm(const RoadNetwork& network, const Turn& turn,
+                                        int32_t previous_length_mm) {
+  if (turn.is_zipper != 0) return turn.length_mm;
+  return previous_length_mm == 0
+             ? 0
+             : previous_length_mm + network.lanes[turn.from_lane].length_mm + turn.length_mm;
+}
 
 /// The neighbours of an offset on a lane; null where there is none.
 struct LaneGap {
@@ -59,7 +69,8 @@ class LaneIndex {
   const LaneEntry* find_head(uint32_t lane) const;
 
   /// The length of `lane` from `start_mm` to kRoomHorizonMm further that no vehicle claims. A vehicle with a
-  /// grant to leave claims nothing, and one with a grant to enter claims room at the start.
+  /// grant to leave claims nothing, unless that grant needed no room. One with a grant to enter claims room
+  /// at the start.
   int32_t measure_room_mm(uint32_t lane, int32_t start_mm = 0) const;
 
   /// Whether that room holds a vehicle of `length_mm` and `spare_count` cars, or nobody claims any of it.

@@ -65,7 +65,8 @@ bool is_safe_ahead_of(const Traffic& traffic, const LaneEntry* follower, int32_t
   // The vehicles with grants must remain the first of their lane.
   if (follower->has_grant() ||
       (follower->needs_grant() &&
-       street.length_mm - follower->front_mm <= traffic.compute_request_mm(street, follower->step_mm))) {
+       (street.length_mm - follower->front_mm <= traffic.compute_request_mm(street, follower->step_mm) ||
+        traffic.is_requesting_early(*follower)))) {
     return false;
   }
   const int32_t gap_mm = offset_mm - follower->front_mm;

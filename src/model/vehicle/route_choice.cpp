@@ -319,6 +319,31 @@ uint32_t RouteChooser::compute_turn_cost_ms(const Vehicle& vehicle, uint32_t tur
   return time_ms == kNoRouteMs ? kNoRouteMs : clamp_route_ms(uint64_t{time_ms} + movement.cost_ms);
 }
 
+bool RouteChooser::does_route_return(const Vehicle& vehicle, uint32_t turn) const {
+  const uint32_t first_movement = network_->turns[turn].movement;
+  const uint32_t street = network_->movements[first_movement].from_street;
+  const uint32_t first_node = find_route_node(*network_, vehicle, street);
+  const DestinationRoutes& routes = ensure_routes(select_destination(vehicle, street));
+  const uint32_t first_time_ms = routes.get_times(first_node).free_time_ms;
+  // The time falls along the route, so the search ends at the first node that is nearer to the destination.
+  uint32_t node = network_->get_successor(first_node, first_movement);
+  while (node != first_node) {
+    const uint32_t node_time_ms = routes.get_times(node).free_time_ms;
+    if (node_time_ms <= first_time_ms) return false;
+    std::pair<uint64_t, uint32_t> best = {node_time_ms, kNoIndex};
+    for (const uint32_t movement :
+         network_->streets[network_->get_node_street(node)].movements.list_indices()) {
+      const RouteTimes times = find_movement_times(routes, node, movement);
+      if (times.has_route())
+        best =
+            std::min(best, {uint64_t{times.free_time_ms} + network_->movements[movement].cost_ms, movement});
+    }
+    if (best.second == kNoIndex) return false;
+    node = network_->get_successor(node, best.second);
+  }
+  return true;
+}
+
 uint8_t RouteChooser::compute_next_detour(const Vehicle& vehicle, uint32_t turn) const {
   const uint32_t movement = network_->turns[turn].movement;
   const uint32_t street = network_->movements[movement].from_street;

@@ -63,6 +63,10 @@ class RouteChooser {
   /// closed or forbidden, or has no route.
   uint32_t compute_turn_cost_ms(const Vehicle& vehicle, uint32_t turn) const;
 
+  /// Whether the fastest route after `turn`, which has a route, leads `vehicle` back to the end of the street
+  /// before it, with the same restriction.
+  bool does_route_return(const Vehicle& vehicle, uint32_t turn) const;
+
   /// The Vehicle::detour of `vehicle` once it holds a grant for `turn`.
   uint8_t compute_next_detour(const Vehicle& vehicle, uint32_t turn) const;
 

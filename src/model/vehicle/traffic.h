@@ -54,7 +54,23 @@ struct Traffic : RoadConditions {
   bool is_requesting(const LaneEntry& head) const {
     const Street& street = network.get_street(head.lane);
     return head.vehicle->planned_turn != kNoIndex &&
-           street.length_mm - head.front_mm <= compute_request_mm(street, head.step_mm);
+           (street.length_mm - head.front_mm <= compute_request_mm(street, head.step_mm) ||
+            is_requesting_early(head));
+  }
+
+  /// Whether `head` has a grant to enter its lane, and requests a turn with Turn::is_requested_early.
+  bool is_requesting_early(const LaneEntry& head) const {
+    const uint32_t turn = head.vehicle->planned_turn;
+    return head.path_index > 0 && turn != kNoIndex && network.turns[turn].is_requested_early != 0 &&
+           is_in_junction_range(head);
+  }
+
+  /// Whether every reader of the junction after the lane of `entry` may read it, whatever its speed.
+  bool is_in_junction_range(const LaneEntry& entry) const {
+    const Street& street = network.get_street(entry.lane);
+    return street.length_mm - entry.front_mm <=
+           compute_detection_distance_mm(network.junctions[street.end_junction].control, street.max_step_mm,
+                                         street.max_step_mm);
   }
 
   /// The owned ones and those of the halo, without births.

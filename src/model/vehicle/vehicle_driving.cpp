@@ -108,7 +108,7 @@ bool is_gridlocked(const Traffic& traffic, const Vehicle& vehicle, int32_t timeo
          traffic.routes.is_on_blocked_cycle(vehicle.lane);
 }
 
-/// The fastest turn with a route and ample room, or else the planned one.
+/// The fastest turn with ample room and a route that does not return to its street, or else the planned one.
 uint32_t choose_escape_turn(const Traffic& traffic, const Vehicle& vehicle) {
   const RoadNetwork& network = traffic.network;
   uint32_t best_turn = vehicle.planned_turn;
@@ -116,7 +116,9 @@ uint32_t choose_escape_turn(const Traffic& traffic, const Vehicle& vehicle) {
   uint32_t best_cost_ms = kNoRouteMs;
   for (const uint32_t turn : network.lanes[vehicle.lane].turns.list_indices()) {
     const uint32_t cost_ms = traffic.routes.compute_turn_cost_ms(vehicle, turn);
-    if (cost_ms >= best_cost_ms || !has_turn_room(traffic, vehicle, network.turns[turn], 1)) continue;
+    if (cost_ms >= best_cost_ms || !has_turn_room(traffic, vehicle, network.turns[turn], 1) ||
+        traffic.routes.does_route_return(vehicle, turn))
+      continue;
     best_turn = turn;
     best_cost_ms = cost_ms;
   }

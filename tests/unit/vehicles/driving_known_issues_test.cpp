@@ -1,5 +1,4 @@
-// Vehicles that circle, cross closed roads or do not start (F10 in journal/bugs, and the limits in
-// docs/roads.md and docs/vehicles.md).
+// Vehicles that cross closed roads or do not start (the limits in docs/roads.md and docs/vehicles.md).
 
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
@@ -11,43 +10,6 @@
 
 namespace throng {
 namespace {
-
-// The fastest legal route has two U-turns on the road `short`.
-TEST(KnownIssueTest, TenVehiclesLeaveByARouteWithUTurnsBehindViaRestrictions) {
-  const auto count_unfinished = [](uint32_t vehicle_count) {
-    TrafficRun run(fmt::format(R"yaml(
-seed: 22
-duration: 900
-driving_side: left
-levels: [{{id: ground, walkable: 'POLYGON ((9000 9000, 9010 9000, 9010 9010, 9000 9010, 9000 9000))'}}]
-roads:
-  - {{id: track, line: [[321, 240], [450, 228]], priority: 10, single_track: true}}
-  - {{id: short, line: [[286, 250], [321, 240]], priority: 10}}
-  - {{id: west, line: [[102, 282], [286, 250]], lanes: 2}}
-  - {{id: west-end, line: [[93, 280], [102, 282]], priority: 10, speed_limit: 19.4, single_track: true}}
-  - {{id: inbound, line: [[57, 165], [93, 280]], priority: 10, speed_limit: 19.4, oneway: true}}
-  - {{id: outer, line: [[-13, 11], [57, 165]], lanes: 2, speed_limit: 8.3}}
-  - {{id: outer-end, line: [[-13, 11], [-158, 49]], lanes: 2, priority: 10, speed_limit: 19.4}}
-  - {{id: south, line: [[260, 128], [286, 250]], speed_limit: 8.3}}
-  - {{id: south-east, line: [[260, 128], [417, 28]]}}
-  - {{id: south-end, line: [[417, 28], [420, -86], [565, -125]], priority: 10, speed_limit: 19.4}}
-turn_restrictions:
-  - {{id: not-west, from: track, via: [short], to: west}}
-  - {{id: only-south-east, from: south, to: south-east, only: true}}
-  - {{id: not-south-east, from: short, via: [south], to: south-east}}
-exits:
-  - {{id: west-exit, area: 'POLYGON ((-161 46, -155 46, -155 52, -161 52, -161 46))'}}
-  - {{id: south-exit, area: 'POLYGON ((562 -128, 568 -128, 568 -122, 562 -122, 562 -128))'}}
-vehicles: [{{id: cars, count: {}, from: [373, 235]}}]
-)yaml",
-                               vehicle_count));
-    run.run_to_end();
-    return run.count_unfinished();
-  };
-  ASSERT_EQ(count_unfinished(3), 0);
-  const size_t unfinished_count = count_unfinished(10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unfinished_count, 0), "unfinished_count");
-}
 
 TEST(KnownIssueTest, AVehicleStartsIntoAMovingQueue) {
   constexpr uint32_t kResidentCohort = 1;

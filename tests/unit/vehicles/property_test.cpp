@@ -104,7 +104,7 @@ TEST(VehicleProperties, TangledRoadsWithClosuresEmpty) {
 }
 
 TEST(KnownIssueTest, ATurningVehicleTouchesNoWaitingOneOnRoadsThatFoldBack) {
-  TrafficRun run(make_tangle_scenario(1117));
+  TrafficRun run(make_tangle_scenario(1357));
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run.run_to_end()), "overlap");
 }
 

@@ -18,6 +18,10 @@ inline PlanePosition make_polar(double radius, double angle) {
   return {radius * std::cos(angle), radius * std::sin(angle)};
 }
 
+inline PlanePosition make_polar_degrees(double radius, double degrees) {
+  return make_polar(radius, degrees * std::numbers::pi / 180);
+}
+
 /// Builds the text of a seeded scenario.
 class ScenarioText {
  public:

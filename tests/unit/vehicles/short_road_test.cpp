@@ -181,28 +181,37 @@ vehicles:
   EXPECT_EQ(measure_street(8), measure_street(100));
 }
 
-TEST(KnownIssueTest, ADenseGridIsNoSlowerThanOneWithLongerStreets) {
-  const auto measure_grid = [](int block_length) {
-    const int side = 3 * block_length;
-    std::string roads = fmt::format(
-        "{{id: west, line: [[-100, 0], [0, 0]], lanes: 2}}, {{id: east, line: [[{0}, {0}], [{1}, {0}]], "
-        "lanes: 2}},"
-        " {{id: south, line: [[{0}, -100], [{0}, 0]], lanes: 2}}, {{id: north, line: [[0, {0}], [0, {1}]], "
-        "lanes: 2}}",
-        side, side + 100);
-    for (int offset = 0; offset <= side; offset += block_length) {
-      roads += fmt::format(
-          ", {{id: row{0}, line: [[0, {0}], [{1}, {0}], [{2}, {0}], [{3}, {0}]], lanes: 2}}"
-          ", {{id: column{0}, line: [[{0}, 0], [{0}, {1}], [{0}, {2}], [{0}, {3}]], lanes: 2}}",
-          offset, block_length, 2 * block_length, side);
-    }
-    return measure_last_tick(
-        kRemoteLevel + fmt::format("roads: [{2}]\n"
-                                   "vehicles: [{{id: eastbound, count: 40, from: [-100, 0], to: [{1}, {0}]}},"
-                                   " {{id: northbound, count: 40, from: [{0}, -100], to: [0, {1}]}}]\n",
-                                   side, side + 100, roads));
-  };
-  const double ratio = measure_grid(12) / measure_grid(45);
+/// The last tick of two crossing flows through a grid of 3 by 3 blocks.
+double measure_grid(int block_length) {
+  const int side = 3 * block_length;
+  std::string roads = fmt::format(
+      "{{id: west, line: [[-100, 0], [0, 0]], lanes: 2}}, {{id: east, line: [[{0}, {0}], [{1}, {0}]], "
+      "lanes: 2}},"
+      " {{id: south, line: [[{0}, -100], [{0}, 0]], lanes: 2}}, {{id: north, line: [[0, {0}], [0, {1}]], "
+      "lanes: 2}}",
+      side, side + 100);
+  for (int offset = 0; offset <= side; offset += block_length) {
+    roads += fmt::format(
+        ", {{id: row{0}, line: [[0, {0}], [{1}, {0}], [{2}, {0}], [{3}, {0}]], lanes: 2}}"
+        ", {{id: column{0}, line: [[{0}, 0], [{0}, {1}], [{0}, {2}], [{0}, {3}]], lanes: 2}}",
+        offset, block_length, 2 * block_length, side);
+  }
+  return measure_last_tick(
+      kRemoteLevel + fmt::format("roads: [{2}]\n"
+                                 "vehicles: [{{id: eastbound, count: 40, from: [-100, 0], to: [{1}, {0}]}},"
+                                 " {{id: northbound, count: 40, from: [{0}, -100], to: [0, {1}]}}]\n",
+                                 side, side + 100, roads));
+}
+
+TEST(ShortRoads, ADenseGridIsNoSlowerThanOneWithLongerStreets) {
+  const double max_tick = 1.15 * measure_grid(45);
+  for (const int block_length : {8, 12, 16})
+    EXPECT_LT(measure_grid(block_length), max_tick) << block_length << " m";
+}
+
+// Each crossing of this grid has a signal, and each street holds one car.
+TEST(KnownIssueTest, AGridOfSignalsIsNoSlowerWithShortStreets) {
+  const double ratio = measure_grid(25) / measure_grid(45);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 1.15), "ratio");
 }
 
