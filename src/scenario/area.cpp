@@ -199,6 +199,10 @@ Area simplify_area(const Area& area, double tolerance_mm) {
       GEOSTopologyPreserveSimplify_r(context.handle, make_multipolygon(area).get(), tolerance_mm)));
 }
 
+Area compute_convex_hull(std::span<const Polygon> polygons) {
+  return read_area(adopt_geometry(GEOSConvexHull_r(context.handle, make_multipolygon(polygons).get())));
+}
+
 Point2 find_interior_point(const Area& area) {
   THRONG_CHECK(!area.empty());
   const Geometry point = adopt_geometry(GEOSPointOnSurface_r(context.handle, make_multipolygon(area).get()));

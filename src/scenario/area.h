@@ -32,6 +32,9 @@ Area buffer_line(std::span<const Point2> line, double distance_mm, bool has_caps
 /// `area` without the vertices that deviate less than `tolerance_mm`; keeps the topology.
 Area simplify_area(const Area& area, double tolerance_mm);
 
+/// The least convex polygon that contains `polygons`, which may overlap.
+Area compute_convex_hull(std::span<const Polygon> polygons);
+
 /// A point in the interior of `area`, which is not empty, rounded to millimetres.
 Point2 find_interior_point(const Area& area);
 

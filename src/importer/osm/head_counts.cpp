@@ -24,7 +24,13 @@ bool matches_pattern(std::string_view text, const std::regex& pattern) {
   return text.size() <= kMaxMatchedSize && std::regex_match(text.begin(), text.end(), pattern);
 }
 
-/// `text` without thousands separators and with a decimal point, or unchanged if it has another form.
+std::string trim_cell_text(std::string_view text) {
+  const size_t start = std::min(text.find_first_not_of(" \t"), text.size());
+  return std::string(text.substr(start, text.find_last_not_of(" \t") + 1 - start));
+}
+
+}  // namespace
+
 std::string normalize_number(const std::string& text) {
   // Each pattern has a group for the thousands separator and one for the decimals.
   static const std::regex kGroupedPatterns[] = {
@@ -41,13 +47,6 @@ std::string normalize_number(const std::string& text) {
   }
   return text;
 }
-
-std::string trim_cell_text(std::string_view text) {
-  const size_t start = std::min(text.find_first_not_of(" \t"), text.size());
-  return std::string(text.substr(start, text.find_last_not_of(" \t") + 1 - start));
-}
-
-}  // namespace
 
 std::optional<std::string> find_head_count_name(const std::set<std::string>& names) {
   static const std::regex kPatterns[] = {

@@ -10,6 +10,9 @@
 
 namespace throng {
 
+/// `text` without thousands separators and with a decimal point, or unchanged if it has another form.
+std::string normalize_number(const std::string& text);
+
 /// The one of `names`, which are in lower case, that means the whole population of an area; absent when none
 /// does or several do. Any other numeric property may be a code, a size or a part of the population.
 std::optional<std::string> find_head_count_name(const std::set<std::string>& names);

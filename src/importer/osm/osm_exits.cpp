@@ -120,6 +120,7 @@ class ExitChooser {
                          describe_way(*entry.way));
       }
     }
+    for (ExitSite& site : sites_) site.is_cut = true;
     if (std::ranges::any_of(sites_,
                             [&](const ExitSite& site) { return parts_.is_in_largest_network(site.center); }))
       return std::move(sites_);

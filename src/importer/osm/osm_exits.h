@@ -14,6 +14,8 @@ struct ExitSite {
   std::optional<double> flow_limit;
   /// The ends of the ways that it serves.
   std::vector<Point2> way_ends;
+  /// Whether the extract was cut here; false for a terminal and for an outermost point.
+  bool is_cut = false;
 };
 
 /// Moves the inner side of a boundary exit outwards by a fixed distance. Returns false, without a change, if

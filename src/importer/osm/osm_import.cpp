@@ -266,8 +266,10 @@ class MapImporter {
   /// Returns their number.
   uint64_t add_agents(double size) {
     PopulationSite site = {map_, floors_, {}, stadiums_};
-    for (const ExitSite& exit : exits_)
+    for (const ExitSite& exit : exits_) {
       append_area(site.excluded_areas[exit.center.floor], buffer_area({exit.area}, kExitMarginMm));
+      if (exit.is_cut) site.cut_points.push_back(exit.center.point);
+    }
     exclude_unreachable_areas(site);
     if (!options_.population_path.empty()) add_vehicles(options_.vehicle_count.value_or(0));
     const std::vector<OsmCohort> cohorts =

@@ -1,6 +1,7 @@
 #include "importer/osm/osm_population.h"
 
 #include "base/error.h"
+#include "importer/osm/osm_bounds.h"
 #include "importer/osm/tiled_area.h"
 #include "importer/planar.h"
 #include "scenario/text.h"
@@ -21,11 +22,16 @@ constexpr Distribution kResidentDeparture = {Distribution::Kind::kUniform, 30, 0
 constexpr Distribution kVenueDelay = {Distribution::Kind::kUniform, 10, 0, 0, 20};
 /// Less walkable area than this holds no group, in square metres.
 constexpr double kMinGroupSize = 10;
-/// The margins by which a population area without a way grows, until it has one.
+/// The margins by which a population area grows, until its ways have room for its people.
 constexpr double kSearchMarginsMm[] = {0, 25'000, 50'000, 100'000, 200'000};
+constexpr auto kMaxMarginMm = static_cast<int32_t>(std::ranges::max(kSearchMarginsMm));
 /// A population area needs this much room for the centres of bodies, in square metres. A strip along a wall
 /// has none.
 constexpr double kMinClearSize = 2.5;
+/// An extract was not cut at its bounds if this share of its cut points lies deeper inside them than
+/// kInnerCutDepthShare of their diagonal.
+constexpr double kMinInnerCutShare = 0.25;
+constexpr double kInnerCutDepthShare = 0.05;
 
 /// The walkable part of `area` on `floor`, in square metres.
 double measure_walkable(const PopulationSite& site, const Area& area, Floor floor) {
@@ -91,33 +97,49 @@ class RoomFinder {
  public:
   explicit RoomFinder(const PopulationSite& site) : site_(site) {}
 
-  /// The cohort for `population` without its count. Without a `level`, it is on the ground if a way there is
-  /// near, and otherwise on the floor with the most room.
-  std::optional<CohortRoom> find_room(const PopulationArea& population, const Area& area,
+  /// The cohort for the `count` people of `population` in `area`; its own count is not set. Without a
+  /// `level`, it is on the ground if a way there is near, and otherwise on the floor with the most room.
+  std::optional<CohortRoom> find_room(const PopulationArea& population, const Area& area, double count,
                                       ImportSummary& summary) {
     Floor floor = population.floor.value_or(0);
     if (site_.map.moved_floors.contains(floor)) floor = site_.map.moved_floors.at(floor);
     for (const bool is_other_floor : {false, true}) {
       if (is_other_floor && population.floor) break;
+      const double required_size = std::max(kMinClearSize, count / kMaxDensity);
+      CohortRoom best;
+      double own_size = 0;
       for (const double margin_mm : kSearchMarginsMm) {
         const Area grown = margin_mm == 0 ? area : buffer_area(area, margin_mm);
-        CohortRoom best;
         for (const auto& [candidate, walkable] : site_.floors) {
           if ((candidate != floor) != is_other_floor) continue;
           if (CohortRoom room = measure_room(grown, candidate); room.size > best.size) best = std::move(room);
         }
-        if (best.size < kMinClearSize) continue;
-        if (margin_mm > 0)
-          summary.add_note("assumed: the people of an area without a way start on the nearest ways",
-                           quote_text(population.name));
-        if (is_other_floor) {
-          summary.add_note(
-              "assumed: the people of an area without a way on the ground nearby start on another floor",
-              fmt::format("{} on {}", quote_text(population.name), get_floor_name(best.cohort.floor)));
-        }
-        best.cohort.spec.name.id = "residents " + population.name;
-        return best;
+        if (margin_mm == 0) own_size = best.size;
+        if (best.size >= required_size) break;
       }
+      if (best.size < kMinClearSize) continue;
+      const std::string name = quote_text(population.name);
+      if (own_size < kMinClearSize) {
+        summary.add_note("assumed: the people of an area without a way start on the nearest ways", name);
+      } else if (own_size < best.size) {
+        summary.add_note(
+            "assumed: the people of an area with too little way for them also start on the ways around it",
+            name);
+      }
+      if (best.size < required_size) {
+        summary.add_note(
+            fmt::format(
+                "assumed: the people of an area with too little way within {} m take longer to come out",
+                kMaxMarginMm / 1000),
+            name);
+      }
+      if (is_other_floor) {
+        summary.add_note(
+            "assumed: the people of an area without a way on the ground nearby start on another floor",
+            fmt::format("{} on {}", name, get_floor_name(best.cohort.floor)));
+      }
+      best.cohort.spec.name.id = "residents " + population.name;
+      return best;
     }
     return std::nullopt;
   }
@@ -148,9 +170,8 @@ class RoomFinder {
   std::map<Floor, FloorIndex> indices_;
 };
 
-/// Why the people of `population` start nowhere; `area` is its part within the bounds.
+/// Why the people of `population` start nowhere; `area` is its part within the extract.
 std::string explain_omission(const PopulationSite& site, const PopulationArea& population, const Area& area) {
-  constexpr auto kMaxMarginMm = static_cast<int32_t>(std::ranges::max(kSearchMarginsMm));
   const Box2 box = area.empty() ? Box2() : compute_area_box(area).get_grown(kMaxMarginMm);
   if (std::ranges::none_of(site.floors,
                            [&](const auto& entry) { return compute_area_box(entry.second).intersects(box); }))
@@ -162,13 +183,71 @@ std::string explain_omission(const PopulationSite& site, const PopulationArea& p
       kMaxMarginMm / 1000);
 }
 
+/// Whether the map covers all of its bounds, unlike one that was cut along a polygon.
+bool is_cut_at_bounds(const PopulationSite& site) {
+  if (site.map.bounds.empty()) return false;
+  const auto [min, max] = compute_area_box(site.map.bounds);
+  const double max_depth_m = kInnerCutDepthShare * compute_distance(min, max) / kMillimetresPerMetre;
+  const auto inner_count = std::ranges::count_if(site.cut_points, [&](const Point2& point) {
+    return measure_depth(site.map.bounds, point) > max_depth_m;
+  });
+  return inner_count == 0 || inner_count < kMinInnerCutShare * site.cut_points.size();
+}
+
+struct CoveredArea {
+  Area area;
+  /// The share of the feature's size that `area` has.
+  double share = 1;
+  /// What has reduced it, for the summary.
+  const char* limit_name = "the file's bounds";
+  /// Whether `area` reaches beyond the convex hull that delimits the extract.
+  bool exceeds_hull = false;
+};
+
+/// Finds the part of a population area that the extract covers.
+class ExtractClipper {
+ public:
+  explicit ExtractClipper(const PopulationSite& site) : bounds_(site.map.bounds) {
+    if (is_cut_at_bounds(site)) return;
+    Area shells;
+    for (const auto& [floor, walkable] : site.floors) {
+      for (const Polygon& polygon : walkable) shells.push_back({polygon.shell});
+    }
+    hull_ = compute_convex_hull(shells);
+    surroundings_ = buffer_area(hull_, kMaxMarginMm);
+  }
+
+  CoveredArea clip_population(const PopulationArea& population) const {
+    CoveredArea result = {population.area};
+    if (population.area.empty()) return result;
+    if (!bounds_.empty()) result.area = intersect_areas(result.area, bounds_);
+    // The buildings along the outermost ways lie beyond the hull, so an area near it stays whole.
+    if (!hull_.empty() && !subtract_areas(result.area, hull_).empty()) {
+      if (subtract_areas(population.area, surroundings_).empty()) {
+        result.exceeds_hull = true;
+      } else {
+        result.area = intersect_areas(result.area, hull_);
+        result.limit_name = "the convex hull of the ways";
+      }
+    }
+    result.share = population.area_share * measure_area(result.area) / measure_area(population.area);
+    return result;
+  }
+
+ private:
+  const Area& bounds_;
+  /// Of the walkable area; empty if the extract was cut at `bounds_`.
+  Area hull_;
+  Area surroundings_;
+};
+
 }  // namespace
 
 std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t count, ImportSummary& summary) {
   GroupSet spectators(site, {.start_delay = kVenueDelay});
   for (const WalledStadium& stadium : site.stadiums) {
     if (!spectators.add_group("spectators " + stadium.area->name, stadium.inside, 0, kStadiumDensity,
-                              stadium.area->capacity))
+                              stadium.capacity))
       summary.add_note("left out: stadiums that are connected to no exit", quote_text(stadium.area->name));
   }
   GroupSet passengers(site, {.start_delay = kVenueDelay});
@@ -191,7 +270,7 @@ std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t co
     if (floor % kStoreyHeightMm != 0 && site.floors.size() > 1) continue;
     Area area = make_box_area(compute_area_box(walkable));
     for (const WalledStadium& stadium : site.stadiums) {
-      if (floor == 0 && stadium.area->capacity) area = subtract_areas(area, stadium.inside);
+      if (floor == 0 && stadium.capacity) area = subtract_areas(area, stadium.inside);
     }
     residents.add_group(floor == 0 ? "residents" : "residents " + get_floor_name(floor), area, floor, 1);
   }
@@ -223,19 +302,16 @@ std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t co
 std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<const PopulationArea> areas,
                                         ImportSummary& summary) {
   RoomFinder finder(site);
+  const ExtractClipper clipper(site);
   std::vector<OsmCohort> cohorts;
   // Rounding the running total keeps the sum of fractional counts, as population grids have them.
   double total = 0;
   std::map<std::string, size_t> omission_counts;
   for (const PopulationArea& population : areas) {
     if (population.count == 0) continue;
-    Area area = population.area;
-    double count = population.count;
-    if (!site.map.bounds.empty() && !area.empty()) {
-      area = intersect_areas(area, site.map.bounds);
-      count *= population.area_share * measure_area(area) / measure_area(population.area);
-    }
-    auto room = area.empty() ? std::nullopt : finder.find_room(population, area, summary);
+    const auto [area, share, limit_name, exceeds_hull] = clipper.clip_population(population);
+    const double count = population.count * share;
+    auto room = area.empty() ? std::nullopt : finder.find_room(population, area, count, summary);
     if (!room) {
       const std::string cause = explain_omission(site, population, area);
       summary.add_note("left out: population areas " + cause,
@@ -245,8 +321,14 @@ std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<co
     }
     if (population.count - count >= 0.5) {
       summary.add_note(
-          "changed: head counts to the share of their area that is inside the file's bounds",
+          fmt::format("changed: head counts to the share of their area that is inside {}", limit_name),
           fmt::format("{} from {} to {:.0f}", quote_text(population.name), population.count, count));
+    }
+    if (exceeds_hull) {
+      summary.add_note(fmt::format("assumed: the extract covers the areas that reach at most {} m beyond the "
+                                   "convex hull of the ways",
+                                   kMaxMarginMm / 1000),
+                       quote_text(population.name));
     }
     room->cohort.spec.count = std::llround(total + count) - std::llround(total);
     total += count;

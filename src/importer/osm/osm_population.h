@@ -22,6 +22,8 @@ struct PopulationSite {
   /// Of each floor: the exits with a margin, and what has no route to one.
   FloorAreas excluded_areas;
   std::span<const WalledStadium> stadiums;
+  /// Where ways leave the extract.
+  std::vector<Point2> cut_points;
 };
 
 /// Spreads `count` pedestrians over the stadiums, the railway platforms and all walkable area. Throws

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <unordered_set>
+
 #include "importer/planar.h"
 #include "scenario/text.h"
 #include "spatial/plane_geometry.h"
@@ -56,6 +58,18 @@ std::vector<Point2> list_way_points(const OsmMap& map, const OsmArea& stadium) {
   return points;
 }
 
+/// The sum of the capacities of `parts`, without those inside another that has one.
+std::optional<double> sum_capacities(std::span<const OsmArea* const> parts) {
+  std::optional<double> total;
+  Area outlines;
+  for (const OsmArea* part : parts) {
+    if (!part->capacity || contains_point(outlines, find_interior_point(part->outline))) continue;
+    append_area(outlines, part->outline);
+    total = total.value_or(0) + *part->capacity;
+  }
+  return total;
+}
+
 class StadiumBuilder {
  public:
   StadiumBuilder(const OsmMap& map, WalledStadium& stadium, FloorPieces& ground)
@@ -64,9 +78,8 @@ class StadiumBuilder {
   void build_stadium(ImportSummary& summary) {
     const std::string name = quote_text(stadium_.area->name);
     std::vector<Point2> closed_entrances;
-    for (const auto& [id, point] : stadium_.area->nodes) {
+    for (const auto& [id, point] : list_entrances(summary)) {
       const NodeProperties node = map_.get_node_properties(id);
-      if (!node.is_entrance) continue;
       if (node.blocks_pedestrians) {
         summary.add_note("left out: a stadium's entrances that are locked or private",
                          fmt::format("node {}", id));
@@ -99,6 +112,33 @@ class StadiumBuilder {
   }
 
  private:
+  /// Those of the stadium's outline. If it has too few, also those of its parts, each at the nearest point of
+  /// the outline.
+  std::vector<std::pair<int64_t, Point2>> list_entrances(ImportSummary& summary) const {
+    std::vector<std::pair<int64_t, Point2>> entrances;
+    std::unordered_set<int64_t> ids;
+    const auto is_new_entrance = [&](int64_t id) {
+      return map_.get_node_properties(id).is_entrance && ids.insert(id).second;
+    };
+    for (const auto& [id, point] : stadium_.area->nodes) {
+      if (is_new_entrance(id)) entrances.emplace_back(id, point);
+    }
+    const bool has_own_entrances = entrances.size() >= kMinMappedGateCount;
+    for (const OsmArea* part : stadium_.parts) {
+      for (const auto& [id, point] : part->nodes) {
+        if (!is_new_entrance(id)) continue;
+        summary.add_note(
+            has_own_entrances
+                ? "ignored: the entrances of a stadium inside another that has its own"
+                : "changed: the entrances of a stadium inside another move to the outer one's wall",
+            fmt::format("node {}", id));
+        if (!has_own_entrances)
+          entrances.emplace_back(id, find_boundary_point(stadium_.area->outline, point));
+      }
+    }
+    return entrances;
+  }
+
   /// Fences divide `surface` only within mapped areas.
   void add_assumed_surface(const Area& surface) {
     append_area(ground_.strips, surface);
@@ -175,14 +215,27 @@ std::vector<WalledStadium> add_stadiums(const OsmMap& map, WalkLayout& layout, I
   std::ranges::stable_sort(areas, std::greater(),
                            [](const OsmArea* area) { return measure_area(area->outline); });
   std::vector<WalledStadium> stadiums;
-  Area outlines;
   for (const OsmArea* area : areas) {
-    Area inside = buffer_area(area->outline, -(kWallInsetM + kWallThicknessM) * kMillimetresPerMetre);
+    if (area->outline.empty()) continue;
     // A stadium is often mapped twice, as its grounds and as its building.
-    if (inside.empty() || contains_point(outlines, find_interior_point(area->outline))) continue;
-    append_area(outlines, area->outline);
-    stadiums.push_back({area, std::move(inside)});
-    StadiumBuilder(map, stadiums.back(), layout.floors[0]).build_stadium(summary);
+    const Point2 center = find_interior_point(area->outline);
+    const auto outer = std::ranges::find_if(stadiums, [&](const WalledStadium& stadium) {
+      return contains_point(stadium.area->outline, center);
+    });
+    if (outer != stadiums.end()) {
+      outer->parts.push_back(area);
+      continue;
+    }
+    Area inside = buffer_area(area->outline, -(kWallInsetM + kWallThicknessM) * kMillimetresPerMetre);
+    if (!inside.empty()) stadiums.push_back({area, std::move(inside)});
+  }
+  for (WalledStadium& stadium : stadiums) {
+    stadium.capacity = stadium.area->capacity ? stadium.area->capacity : sum_capacities(stadium.parts);
+    if (!stadium.parts.empty()) {
+      summary.add_note("assumed: stadiums inside another are part of it",
+                       fmt::format("{} in {}", stadium.parts.size(), quote_text(stadium.area->name)));
+    }
+    StadiumBuilder(map, stadium, layout.floors[0]).build_stadium(summary);
   }
   return stadiums;
 }

@@ -7,6 +7,10 @@ namespace throng {
 struct WalledStadium {
   const OsmArea* area = nullptr;
   Area inside;
+  /// The stadiums that are mapped in `area`, such as its building or its stands, in descending order of size.
+  std::vector<const OsmArea*> parts;
+  /// Of `area`, or else of its `parts`.
+  std::optional<double> capacity;
   /// On the ground floor; their levels and IDs are not set.
   std::vector<DoorSpec> gates;
 };

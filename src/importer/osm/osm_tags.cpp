@@ -242,7 +242,7 @@ std::optional<OsmArea::Kind> get_area_kind(const TagReader& tags) {
 std::optional<OsmArea> parse_area_tags(const TagReader& tags, OsmArea::Kind kind) {
   OsmArea area = {kind, read_name(tags)};
   if (kind == OsmArea::Kind::kStadium) {
-    area.capacity = tags.read_count("capacity");
+    area.capacity = tags.read_large_count("capacity");
     return area;
   }
   if (!get_unbuilt_state(tags).empty()) {

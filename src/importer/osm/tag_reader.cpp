@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/number_text.h"
+#include "importer/osm/head_counts.h"
 #include "importer/osm/osm_values.h"
 #include "scenario/text.h"
 
@@ -22,6 +23,15 @@ constexpr std::string_view kAllowingValues[] = {"yes",         "designated", "pe
 constexpr std::string_view kDenyingValues[] = {"no",           "private",   "permit",       "military",
                                                "delivery",     "psv",       "bus",          "forestry",
                                                "agricultural", "emergency", "use_sidepath", "residents"};
+
+std::optional<double> parse_tag_count(std::string_view text) {
+  const std::optional<double> number = convert_to_number<double>(text);
+  return number >= 0 && number < 1e9 ? number : std::nullopt;
+}
+
+std::optional<double> parse_large_tag_count(std::string_view text) {
+  return parse_tag_count(normalize_number(std::string(text)));
+}
 
 }  // namespace
 
@@ -77,10 +87,21 @@ std::optional<double> TagReader::read_speed(const std::string& key) const {
 }
 
 std::optional<uint32_t> TagReader::read_count(const std::string& key) const {
-  const std::optional<double> count = read_minimum(key, ';', [](std::string_view text) {
-    const std::optional<double> number = convert_to_number<double>(text);
-    return number >= 0 && number < 1e9 ? number : std::nullopt;
-  });
+  return round_count(key, read_minimum(key, ';', parse_tag_count));
+}
+
+std::optional<uint32_t> TagReader::read_large_count(const std::string& key) const {
+  const std::optional<double> count = read_minimum(key, ';', parse_large_tag_count);
+  const auto is_grouped = [](std::string_view text) {
+    const std::optional<double> number = parse_large_tag_count(text);
+    return number >= 1000 && number != parse_tag_count(text);
+  };
+  if (count && std::ranges::any_of(split_tag_value(get_value(key), ';'), is_grouped))
+    add_note("assumed: a point, comma or space before three digits separates thousands", key);
+  return round_count(key, count);
+}
+
+std::optional<uint32_t> TagReader::round_count(const std::string& key, std::optional<double> count) const {
   if (!count) return std::nullopt;
   if (*count != std::floor(*count)) add_note("changed: fractional counts, rounded down", key);
   return static_cast<uint32_t>(*count);

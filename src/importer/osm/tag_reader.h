@@ -40,6 +40,9 @@ class TagReader {
 
   std::optional<uint32_t> read_count(const std::string& key) const;
 
+  /// As read_count, but the number may have thousands separators.
+  std::optional<uint32_t> read_large_count(const std::string& key) const;
+
   /// Whether the first valid one of `keys`, which go from specific to general, allows passage.
   std::optional<bool> read_access(TagKeys keys) const;
 
@@ -49,6 +52,8 @@ class TagReader {
  private:
   std::optional<double> read_minimum(const std::string& key, char separator,
                                      std::optional<double> (*parse)(std::string_view)) const;
+
+  std::optional<uint32_t> round_count(const std::string& key, std::optional<double> count) const;
 
   const osmium::OSMObject& object_;
   ImportSummary& summary_;

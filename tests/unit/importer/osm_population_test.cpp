@@ -1,4 +1,4 @@
-#include "osm_fixture.h"
+#include "map_builder.h"
 #include "support/evacuation.h"
 
 namespace throng {
@@ -23,6 +23,35 @@ class OsmPopulationTest : public OsmImportTest {
   std::string find_start_level(const std::string& feature) {
     const Scenario scenario = import_population(feature);
     return scenario.levels[scenario.sources.at(0).level].name.id;
+  }
+
+  /// Five streets in each direction, 100 m apart and 600 m long, around the origin.
+  Scenario import_grid(const std::string& bounds, const std::string& features, double turns = 0) {
+    MapBuilder map(turns);
+    for (double offset = -200; offset <= 200; offset += 100) {
+      for (double start = -300; start < 300; start += 100) {
+        map.add_way({{start, offset}, {start + 100, offset}}, "highway=residential");
+        map.add_way({{offset, start}, {offset, start + 100}}, "highway=residential");
+      }
+    }
+    return import_objects(bounds + map.format_objects(),
+                          {.population_path = write_file("census.geojsonl", features)});
+  }
+
+  /// A stadium's grounds of 200 x 160 m inside a footway, around a building with two entrances.
+  Scenario import_nested_stadium(const std::string& grounds_tags, const std::string& entrance_tags = "") {
+    MapBuilder map;
+    map.add_way({{-120, -100}, {120, -100}, {120, 100}, {-120, 100}, {-120, -100}}, "highway=footway");
+    map.add_way({{120, 100}, {300, 100}}, "highway=residential");
+    map.add_way({{-100, -80}, {0, -80}, {100, -80}, {100, 80}, {0, 80}, {-100, 80}, {-100, -80}},
+                "leisure=stadium#name=Park#" + grounds_tags);
+    map.add_way({{-70, -40}, {70, -40}, {70, 0}, {70, 40}, {-70, 40}, {-70, 0}, {-70, -40}},
+                "building=stadium#capacity=300");
+    for (const double side : {-1, 1}) {
+      map.add_node({70 * side, 0}, "entrance=yes#width=2");
+      map.add_node({0, 80 * side}, entrance_tags);
+    }
+    return import_objects(map.format_objects(), {.agent_count = 2000, .vehicle_count = 0});
   }
 };
 
@@ -106,6 +135,82 @@ TEST_F(OsmPopulationTest, AreaOfAnySizeKeepsItsShare) {
         format_feature(-width_m, -5000, 0, 5000, fmt::format(R"("pop": {})", width_m * 10)));
     EXPECT_NEAR(scenario.sources.at(0).count, 140, 1) << width_m;
   }
+}
+
+TEST_F(OsmPopulationTest, AreaIsReducedToAnExtractWithoutUsableBounds) {
+  // One person for 100 m2. The convex hull of the streets, which are 10 m wide, has about 344,000 m2.
+  const std::string district = format_feature(-1000, -1000, 1000, 1000, R"("name": "North", "pop": 40000)");
+  // No bounds, bounds that the ways contradict, and the box of a polygon.
+  for (const auto& [bounds, turns] : {std::pair(std::string(), 0.0),
+                                      {format_bounds(-50, -50, 50, 50), 0.0},
+                                      {format_bounds(-354, -354, 354, 354), 0.125}}) {
+    EXPECT_NEAR(import_grid(bounds, district, turns).sources.at(0).count, 3440, 30) << bounds;
+    EXPECT_THAT(summary_, HasSubstr("inside the convex hull of the ways: 'North' from 40000 to 34"));
+  }
+}
+
+TEST_F(OsmPopulationTest, AreaKeepsItsCountInsideTrueBoundsOrNearTheWays) {
+  const auto format_square = [](double reach_m) {
+    return format_feature(-reach_m, -reach_m, reach_m, reach_m, R"("name": "North", "pop": 900)");
+  };
+  EXPECT_EQ(import_grid(format_bounds(-1100, -1100, 1100, 1100), format_square(1000)).sources.at(0).count,
+            900);
+  EXPECT_EQ(import_grid("", format_square(200)).sources.at(0).count, 900);
+  EXPECT_THAT(summary_, Not(HasSubstr("'North'")));
+  EXPECT_EQ(import_grid("", format_square(380)).sources.at(0).count, 900);
+  EXPECT_THAT(summary_, HasSubstr("at most 200 m beyond the convex hull of the ways: 'North'"));
+}
+
+TEST_F(OsmPopulationTest, AreaWithTooLittleWayForItsCountUsesTheWaysAroundIt) {
+  // The block overlaps the sidewalk by 4 x 1.5 m.
+  const auto measure_source = [&](int count) {
+    return measure_area(import_population(format_feature(50, 3.5, 54, 60,
+                                                         fmt::format(R"("name": "Block", "pop": {})", count)))
+                            .sources.at(0)
+                            .area);
+  };
+  EXPECT_NEAR(measure_source(10), 4 * 56.5, 2);
+  EXPECT_THAT(summary_, Not(HasSubstr("'Block'")));
+  EXPECT_NEAR(measure_source(1000), 54 * 106.5, 10);
+  EXPECT_THAT(summary_, HasSubstr("too little way for them also start on the ways around it: 'Block'"));
+  EXPECT_NEAR(measure_source(2500), 104 * 156.5, 10);
+  EXPECT_THAT(summary_, Not(HasSubstr("longer to come out")));
+  EXPECT_GT(measure_source(50'000), 400 * 450);
+  EXPECT_THAT(summary_, HasSubstr("longer to come out: 'Block'"));
+}
+
+TEST_F(OsmPopulationTest, StadiumCapacityMayHaveAThousandsSeparator) {
+  for (const std::string capacity : {"1.200", "1,200", "1 200", "1200", "1200.0"}) {
+    const Scenario scenario =
+        import_objects(format_nodes(1, {{0, 0}, {100, 0}, {100, 80}, {0, 80}, {-200, -10}, {320, -10}}) +
+                           format_way(1, {1, 2, 3, 4, 1}, "leisure=stadium#capacity=" + capacity) +
+                           format_way(2, {5, 6}, "highway=residential"),
+                       {6000});
+    EXPECT_EQ(scenario.groups.at(0).count, 1200) << capacity;
+    EXPECT_EQ(summary_.find("separates thousands") == std::string::npos, capacity.starts_with("1200"));
+  }
+}
+
+TEST_F(OsmPopulationTest, StadiumHasTheCapacityAndEntrancesOfTheBuildingInItsGrounds) {
+  const Scenario scenario = import_nested_stadium("");
+  ASSERT_EQ(scenario.groups.size(), 1);
+  EXPECT_EQ(scenario.groups[0].count, 300);
+  ASSERT_EQ(scenario.doors.size(), 2);
+  for (const DoorSpec& gate : scenario.doors) {
+    EXPECT_NEAR(std::abs(gate.line[0].y - gate.line[1].y), 2300, 10);
+    EXPECT_NEAR(gate.line[0].y + gate.line[1].y, 2 * convert_to_world(scenario, 0, 0).y, 100);
+  }
+  EXPECT_THAT(summary_, HasSubstr("stadiums inside another are part of it: 1 in 'Park'"));
+  EXPECT_NO_THROW(compile_test_world(scenario));
+}
+
+TEST_F(OsmPopulationTest, CapacityAndEntrancesOfTheGroundsTakePrecedence) {
+  const Scenario scenario = import_nested_stadium("capacity=400", "entrance=yes");
+  EXPECT_EQ(scenario.groups.at(0).count, 400);
+  ASSERT_EQ(scenario.doors.size(), 2);
+  EXPECT_GT(std::abs(scenario.doors[0].line[0].x - scenario.doors[0].line[1].x), 4000);
+  EXPECT_THAT(summary_,
+              HasSubstr("ignored: the entrances of a stadium inside another that has its own: node"));
 }
 
 TEST_F(OsmPopulationTest, LevelIsANumberOrTheIdOfALevel) {
