@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/units.h"
@@ -67,6 +68,22 @@ HttpResponse read_density_records(ServedRun& run, const HttpRequest& request) {
   return make_array_response(std::move(records));
 }
 
+/// The origin and the rotation of `frame` in the world coordinates of `base_frame`; null if it lies outside
+/// that world.
+nlohmann::json locate_frame(const CoordinateFrame& frame, const CoordinateFrame& base_frame) {
+  constexpr int32_t kAxisLengthMm = 1'000'000;
+  if (frame.is_geographic != base_frame.is_geographic) return nullptr;
+  const auto convert_point = [&](const Point2& point) {
+    return CoordinateConverter(base_frame)
+        .convert_to_world(CoordinateConverter(frame).convert_to_scenario(point));
+  };
+  const std::optional<Point2> origin = convert_point({0, 0});
+  const std::optional<Point2> axis = convert_point({kAxisLengthMm, 0});
+  if (!origin || !axis) return nullptr;
+  return {
+      {"x", origin->x}, {"y", origin->y}, {"rotation", std::atan2(axis->y - origin->y, axis->x - origin->x)}};
+}
+
 /// `runs` has the keys "a" and, optionally, "b".
 void add_viewer_routes(HttpServer& server, std::map<std::string, ServedRun>& runs) {
   const auto find_run = [&runs](const std::string& id) -> ServedRun& {
@@ -95,10 +112,12 @@ void add_viewer_routes(HttpServer& server, std::map<std::string, ServedRun>& run
   add_route("/closures", Workload::kMetadata,
             [](ServedRun& run, const HttpRequest&) { return make_json_response(run.read_closures()); });
   server.add_route("GET", "/runs", Workload::kMetadata, [&runs](const HttpRequest&) {
+    const CoordinateFrame base_frame = runs.at("a").get_reader()->get_catalog().frame;
     nlohmann::json list;
     for (auto& [id, run] : runs) {
       list.push_back({{"id", id},
                       {"label", run.get_location()},
+                      {"origin", locate_frame(run.get_reader()->get_catalog().frame, base_frame)},
                       {"changes", describe_added_events(run.get_reader()->get_definition())}});
     }
     return make_json_response(list);

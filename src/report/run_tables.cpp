@@ -14,6 +14,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr size_t kMaxTextRowCount = 12;
+constexpr const char* kNotEvacuatedHeading = "Not evacuated";
 
 using Measures = std::vector<Measure>;
 
@@ -31,7 +32,8 @@ const Measures kRunMeasures = {kEvacuationTime,
                                {"congested_person_seconds", "Time above 4/m², all persons (s)"}};
 
 struct Columns {
-  /// Null for items that are an array. The others are sorted by their first measure.
+  /// Null for items that are an array. The others are sorted by their agents who are not evacuated, and then
+  /// by their first measure.
   const char* id_heading;
   Measures measures;
 };
@@ -43,7 +45,7 @@ Columns get_columns(ItemKind kind) {
               {{"evacuation_time", "100% (s)"},
                {"evacuation_time_95", "95% (s)"},
                {"evacuation_time_50", "50% (s)"},
-               {"not_evacuated_count", "Not evacuated"},
+               {kNotEvacuatedCount.key, kNotEvacuatedHeading},
                {"removal_count", "Evacuated"}}};
     case ItemKind::kAgent:
       return {nullptr, {{"id", "Agent"}, {"group", "Group"}, {"x", "x"}, {"y", "y"}, {"z", "z"}}};
@@ -74,7 +76,7 @@ double get_magnitude(const Json& value) {
   return value.is_number() ? std::abs(value.get<double>()) : INFINITY;
 }
 
-/// `format_cell` receives each measure of each item, and `get_rank` the first measure.
+/// `format_cell` receives each measure of each item, and `get_rank` those by which the items are sorted.
 Table tabulate_measures(const Json& items, ItemKind kind,
                         const std::function<std::string(const Json&)>& format_cell,
                         const std::function<double(const Json&)>& get_rank) {
@@ -84,12 +86,15 @@ Table tabulate_measures(const Json& items, ItemKind kind,
   Table table;
   if (id_heading != nullptr) table.headings.emplace_back(id_heading);
   for (const Measure& measure : measures) table.headings.emplace_back(measure.label);
-  std::multimap<double, std::vector<std::string>, std::greater<>> ranked_rows;
+  std::multimap<std::pair<double, double>, std::vector<std::string>, std::greater<>> ranked_rows;
   for (const auto& [id, item] : items.items()) {
     std::vector<std::string> row(id_heading != nullptr ? 1 : 0, id);
     for (const Measure& measure : measures)
       row.push_back(item.contains(measure.key) ? format_cell(item[measure.key]) : format_value(nullptr));
-    ranked_rows.emplace(id_heading != nullptr ? get_rank(item.at(measures[0].key)) : 0, std::move(row));
+    std::pair<double, double> rank;
+    if (kind == ItemKind::kGroup) rank.first = get_rank(item.at(kNotEvacuatedCount.key));
+    if (id_heading != nullptr) rank.second = get_rank(item.at(measures[0].key));
+    ranked_rows.emplace(rank, std::move(row));
   }
   for (auto& [rank, row] : ranked_rows) table.rows.push_back(std::move(row));
   return table;
@@ -102,15 +107,21 @@ std::string format_change(const Json& change) {
       change["difference"].is_null() ? "" : " (" + format_value(change["difference"], true) + ")");
 }
 
-/// A terminal has room for the ID and the first measures only.
+/// A terminal has room for the ID and the first measures only. The agents who are not evacuated are listed if
+/// there are any, since their groups have no time.
 std::string format_item_tables(const Json& document, Table (*tabulate)(const Json&, ItemKind),
                                size_t column_count) {
   std::string text;
   for (const auto& [key, kind] :
        {std::pair("exits", ItemKind::kExit), {"doors", ItemKind::kDoor}, {"groups", ItemKind::kGroup}}) {
     Table table = tabulate(document[key], kind);
-    table.headings.resize(column_count);
-    for (std::vector<std::string>& row : table.rows) row.resize(column_count);
+    for (size_t column = table.headings.size(); column-- > column_count;) {
+      const auto is_nonzero = [&](const std::vector<std::string>& row) { return row[column] != "0"; };
+      if (table.headings[column] == kNotEvacuatedHeading && std::ranges::any_of(table.rows, is_nonzero))
+        continue;
+      table.headings.erase(table.headings.begin() + column);
+      for (std::vector<std::string>& row : table.rows) row.erase(row.begin() + column);
+    }
     text += format_text_table(std::move(table), kMaxTextRowCount);
   }
   return text;

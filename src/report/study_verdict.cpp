@@ -140,7 +140,7 @@ std::string describe_case(const Json& study_case) {
 std::string describe_end_reasons(const Json& study_case) {
   std::vector<std::string> parts;
   for (const auto& [reason, count] : study_case["end_reasons"].items())
-    parts.push_back(fmt::format("{} {}{}", count.dump(),
+    parts.push_back(fmt::format("{} {} {}{}", count.dump(), count == 1 ? "run" : "runs",
                                 reason == "ticks" || reason == "duration" ? "cut off by " : "", reason));
   return fmt::to_string(fmt::join(parts, ", "));
 }

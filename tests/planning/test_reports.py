@@ -70,7 +70,8 @@ def test_output_is_a_page_except_in_a_terminal(baseline, stairs_closed):
         text = run_in_terminal(*arguments)
         assert text.splitlines() == run_throng(*arguments, "--text").splitlines()
         assert re.search(r"Agents trapped +(0 +3 +\+)?3\s", text)
-    assert re.search(r"Group +100% \(s\)\s+band +[0-9.]+ → \u2013", text), "the largest change comes first"
+    first_row = r"Group +100% \(s\) +Not evacuated\s+band +[0-9.]+ → \u2013 +0 → 3 "
+    assert re.search(first_row, text), "the largest change comes first"
 
 
 def test_large_level_has_detail_maps_around_its_densest_locations(tmp_path):

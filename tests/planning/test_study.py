@@ -121,7 +121,7 @@ def test_close_each_ranks_every_exit_with_one_seed(page, write_scenario, tmp_pat
 def test_variant_that_traps_agents_ranks_first(rooms, tmp_path):
     kinds = ("--close-each", "exit", "--close-each", "connector@1")
     text, study = run_study(rooms, tmp_path / "study", *kinds, "--variant", "stairs,open:stairs@5")
-    assert "closed stairs@1: 1 of 1 runs end with agents remaining (1 trapped)" in text
+    assert "closed stairs@1: 1 of 1 runs end with agents remaining (1 run trapped)" in text
     first = next(variant for variant in study["variants"] if variant["rank"] == 1)
     assert first["closures"] == ["stairs@1"]
     assert first["difference"]["mean_evacuation_time"] is None

@@ -172,7 +172,7 @@ def test_trapped_agents_remain_past_the_end_of_their_run(page, rooms, baseline, 
 def test_run_that_was_cut_off_says_so_past_its_end(page, baseline, cut_off):
     with serve_runs(baseline, cut_off) as url:
         page.goto(url + "#tick=200")
-        expect(page.locator(".state").last).to_contain_text("ticks: cut off")
+        expect(page.locator(".state").last).to_have_text(re.compile("^cut off by its tick limit at 8 s; "))
         expect(page.locator(".frame")).to_contain_text(["tick 200:", "this is the state at 8 s"])
         expect(page.locator(".panel.cut-off")).to_have_count(1)
 

@@ -58,7 +58,7 @@ def test_a_study_says_which_events_never_happened(tmp_path):
     ]
     for output in (text, (tmp_path / "study/study.html").read_text()):
         assert "the closure east@1000 never happened. The study does not test this variant." in output
-        assert "2 evacuated; the closure east@900 never happened" in output
+        assert "2 runs evacuated; the closure east@900 never happened" in output
         assert output.count("does not test") == 1
 
 

@@ -38,6 +38,9 @@ const ENTITY = { size: 40, x: 4, y: 8, z: 12, vx: 16, vy: 18, flags: 39, kindMas
 const METRES_PER_SECOND_PER_VELOCITY_UNIT = 0.01;
 const PEDESTRIAN_DIAMETER = 0.42;
 const VEHICLE_DIAMETER = 2.2;
+/** Point k of a spiral with this angle and a radius of STACK_SPACING_MM * sqrt(k) overlaps no other vehicle. */
+const GOLDEN_ANGLE = Math.PI * (3 - Math.sqrt(5));
+const STACK_SPACING_MM = VEHICLE_DIAMETER / METRES_PER_MILLIMETRE;
 
 /** Points with a diameter in metres, and at least a pixel and a half. */
 export const pointMaterial = new THREE.ShaderMaterial({
@@ -105,6 +108,7 @@ export function countPoints(points: THREE.Points): number {
 export function buildAgents(entities: ArrayBuffer, floor: Floor): THREE.Points {
   const view = new DataView(entities);
   const builder = new PointCloudBuilder(entities.byteLength / ENTITY.size);
+  const stackSizes = new Map<string, number>();
   for (let offset = 0; offset < entities.byteLength; offset += ENTITY.size) {
     const flags = view.getUint8(offset + ENTITY.flags);
     const x = view.getInt32(offset + ENTITY.x, true);
@@ -114,7 +118,15 @@ export function buildAgents(entities: ArrayBuffer, floor: Floor): THREE.Points {
     const isVehicle = (flags & ENTITY.kindMask) === ENTITY.vehicleKind;
     const velocity = Math.hypot(view.getInt16(offset + ENTITY.vx, true), view.getInt16(offset + ENTITY.vy, true));
     const color = isVehicle ? VEHICLE_CLASS.color : findColor(AGENT_CLASSES, velocity * METRES_PER_SECOND_PER_VELOCITY_UNIT);
-    builder.addPoint(x, y, z, isVehicle ? VEHICLE_DIAMETER : PEDESTRIAN_DIAMETER, flags & ENTITY.trappedFlag ? TRAPPED_CLASS.color : color);
+    // Trapped vehicles take no space, so those of one origin have one position.
+    let stackIndex = 0;
+    if (isVehicle && flags & ENTITY.trappedFlag) {
+      const key = `${x},${y},${z}`;
+      stackIndex = stackSizes.get(key) ?? 0;
+      stackSizes.set(key, stackIndex + 1);
+    }
+    const [radius, angle] = [STACK_SPACING_MM * Math.sqrt(stackIndex), GOLDEN_ANGLE * stackIndex];
+    builder.addPoint(x + radius * Math.cos(angle), y + radius * Math.sin(angle), z, isVehicle ? VEHICLE_DIAMETER : PEDESTRIAN_DIAMETER, flags & ENTITY.trappedFlag ? TRAPPED_CLASS.color : color);
   }
   return builder.buildPoints();
 }

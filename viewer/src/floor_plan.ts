@@ -29,13 +29,18 @@ function addPoint(positions: number[], point: Point): void {
   for (const value of point) positions.push(value * METRES_PER_MILLIMETRE);
 }
 
-function addTriangles(positions: number[], rings: Point[][]): void {
+/** Each polygon is a shell and its holes. */
+function groupRings(rings: Point[][]): Point[][][] {
   const polygons: Point[][][] = [];
   for (const ring of rings) {
     if (polygons.length === 0 || !THREE.ShapeUtils.isClockWise(convertRing(ring))) polygons.push([]);
     polygons[polygons.length - 1].push(ring);
   }
-  for (const polygon of polygons) {
+  return polygons;
+}
+
+function addTriangles(positions: number[], rings: Point[][]): void {
+  for (const polygon of groupRings(rings)) {
     const points = polygon.flat();
     if (points.length * polygon.length > MAX_TRIANGULATION_COST) continue;
     const [shell, ...holes] = polygon.map(convertRing);
@@ -63,13 +68,42 @@ export function measureShapes(shapes: Shape[]): THREE.Box3 {
   return box.applyMatrix4(new THREE.Matrix4().makeScale(METRES_PER_MILLIMETRE, METRES_PER_MILLIMETRE, METRES_PER_MILLIMETRE));
 }
 
+function isLineShape({ kind }: Shape): boolean {
+  return kind === "door" || kind === "road";
+}
+
+/** The point of the lines or of the polygon `rings` that is nearest to `point`. */
+function findNearestPoint(rings: Point[][], isLine: boolean, point: THREE.Vector3): THREE.Vector3 {
+  const positions: number[] = [];
+  addOutline(positions, rings, isLine);
+  let nearest = new THREE.Vector3().fromArray(positions);
+  let isInside = false;
+  for (let offset = 0; offset < positions.length; offset += 6) {
+    const [start, end] = [offset, offset + 3].map((index) => new THREE.Vector3().fromArray(positions, index));
+    if (start.y > point.y !== end.y > point.y && point.x < start.x + ((end.x - start.x) * (point.y - start.y)) / (end.y - start.y)) isInside = !isInside;
+    const candidate = new THREE.Line3(start, end).closestPointToPoint(point, true, new THREE.Vector3());
+    if (candidate.distanceTo(point) < nearest.distanceTo(point)) nearest = candidate;
+  }
+  return isInside && !isLine ? point : nearest;
+}
+
+/** For each polygon or line of `shape`, its bounding sphere in metres, moved so that its centre lies on that part. */
+export function measureParts(shape: Shape): THREE.Sphere[] {
+  const rings = shape.rings.map(splitPoints);
+  const isLine = isLineShape(shape);
+  return (isLine ? rings.map((ring) => [ring]) : groupRings(rings)).map((part) => {
+    const { center, radius } = measureShapes([{ ...shape, rings: [part[0].flat()] }]).getBoundingSphere(new THREE.Sphere());
+    return new THREE.Sphere(findNearestPoint(part, isLine, center), radius);
+  });
+}
+
 /** Floors are translucent, so that the crowd below them stays visible. */
 function addShapes(plan: THREE.Group, shapes: Shape[], outlineColor: number, fillColor?: number): void {
   const triangles: number[] = [];
   const lines: number[] = [];
   for (const shape of shapes) {
     const rings = shape.rings.map(splitPoints);
-    const isLine = shape.kind === "door" || shape.kind === "road";
+    const isLine = isLineShape(shape);
     if (fillColor !== undefined && !isLine) addTriangles(triangles, rings);
     addOutline(lines, rings, isLine);
   }

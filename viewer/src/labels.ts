@@ -2,7 +2,7 @@
 
 import * as THREE from "three";
 import type { Floor } from "./floor";
-import { CLOSED_COLOR, OUTLINE_COLORS, measureShapes } from "./floor_plan";
+import { CLOSED_COLOR, OUTLINE_COLORS, measureParts } from "./floor_plan";
 import type { Shape } from "./run_client";
 
 /** In descending order of priority, after whatever is closed. */
@@ -19,23 +19,25 @@ export class Labels {
   readonly element = Object.assign(document.createElement("div"), { className: "labels" });
   /** The target of "Go to", whose label has the highest priority. */
   target: Shape | null = null;
-  private labels: { shape: Shape; text: string; color: number; isClosed: boolean; minRadius: number; sphere: THREE.Sphere }[] = [];
+  private labels: { shape: Shape; partIndex: number; text: string; color: number; isClosed: boolean; minRadius: number; sphere: THREE.Sphere }[] = [];
 
   /** `closedShapes` maps to the word for their state. */
   selectShapes(shapes: Shape[], closedShapes: Map<Shape, string>, floor: Floor): void {
     const makeLabels = (candidates: Shape[], isClosed: boolean): typeof this.labels =>
       candidates
         .filter((shape) => floor.hasShape(shape))
-        .map((shape, _, { length }) => ({
+        .flatMap((shape, _, { length }) => measureParts(shape).map((sphere, partIndex) => ({
           shape,
+          partIndex,
           text: isClosed ? `✕ ${shape.id} (${closedShapes.get(shape)})` : shape.id,
           color: isClosed ? CLOSED_COLOR : OUTLINE_COLORS[shape.kind],
           isClosed,
           minRadius: isClosed || length <= MAX_RARE_KIND_COUNT ? 0 : MIN_APPARENT_RADIUS,
-          sphere: measureShapes([shape]).getBoundingSphere(new THREE.Sphere()),
-        }));
+          sphere,
+        })));
     const openLabels = LABELLED_KINDS.flatMap((kind) => makeLabels(shapes.filter((shape) => shape.kind === kind && !closedShapes.has(shape)), false));
-    this.labels = [...makeLabels([...closedShapes.keys()], true), ...openLabels];
+    // The parts of one shape must not use up MAX_LABEL_COUNT.
+    this.labels = [...makeLabels([...closedShapes.keys()], true), ...openLabels].sort((a, b) => a.partIndex - b.partIndex);
   }
 
   /** Omits a label that would cover one of a higher priority. */

@@ -6,12 +6,13 @@ import { AGENT_CLASSES, DENSITY_CLASSES } from "./crowd";
 import { listElevations } from "./floor";
 import { CLOSED_COLOR, METRES_PER_MILLIMETRE, OUTLINE_COLORS, measureShapes } from "./floor_plan";
 import { type FrameRequest, Panel, TICKS_PER_SECOND } from "./panel";
+import { type Origin, Placement, measureLevels } from "./placement";
 import { type Catalog, RunClient, type Shape } from "./run_client";
 
 /** A larger scenario shows density until the camera is within MAX_AGENT_DISTANCE metres. */
 const MAX_WHOLE_AGENT_COUNT = 100_000;
 const MAX_AGENT_DISTANCE = 300;
-const LOCATION_KINDS = ["exit", "connector", "door", "zone"];
+const LOCATION_KINDS = ["exit", "connector", "door", "zone", "road"];
 const DEFAULT_TILT_DEGREES = 33;
 const KEY_COLORS = {
   exit: OUTLINE_COLORS.exit,
@@ -49,13 +50,19 @@ interface ListedRun {
   id: string;
   label: string;
   changes: string;
+  origin: Origin | null;
 }
 
-async function openPanel({ id, label, changes }: ListedRun): Promise<Panel> {
-  const client = new RunClient(`/runs/${id}`);
-  const panel = new Panel(client, await client.fetchJson<Catalog>("/catalog"), changes === "" ? label : `${label} (${changes})`);
-  await panel.updateRunState();
-  return panel;
+async function openPanels(runs: ListedRun[]): Promise<Panel[]> {
+  const clients = runs.map(({ id }) => new RunClient(`/runs/${id}`));
+  const catalogs = await Promise.all(clients.map((client) => client.fetchJson<Catalog>("/catalog")));
+  const panels = runs.map(({ label, changes, origin }, index) => {
+    const placement = new Placement(catalogs[index], origin, catalogs[0]);
+    const note = placement.isCentered ? `\ncentred on ${runs[0].label}, with which it has no area in common` : "";
+    return new Panel(clients[index], catalogs[index], placement, (changes === "" ? label : `${label} (${changes})`) + note);
+  });
+  await Promise.all(panels.map((panel) => panel.updateRunState()));
+  return panels;
 }
 
 class Viewer {
@@ -70,18 +77,19 @@ class Viewer {
 
   /** `settings` come from the address, to which writeAddress saves them. */
   constructor(private readonly panels: Panel[], settings: URLSearchParams) {
-    const { bounds, levels, shapes, density_grid: grid } = panels[0].catalog;
+    const { bounds } = panels[0].catalog;
     const getSetting = (name: string, defaultValue: number): number => Number(settings.get(name) ?? defaultValue) || 0;
-    // Roads may reach much further than the levels.
-    const { min: { x: x0, y: y0 }, max: { x: x1, y: y1 } } = measureShapes(shapes.filter(({ kind }) => kind === "level"));
+    const extents = panels.map(({ catalog, placement }) => placement.convertExtentToShared(measureLevels(catalog)));
+    const { min: { x: x0, y: y0 }, max: { x: x1, y: y1 } } = extents.reduce((union, extent) => union.union(extent));
     const target = new THREE.Vector3(getSetting("x", (x0 + x1) / 2), getSetting("y", (y0 + y1) / 2), getSetting("z", THREE.Math.clamp(0, bounds[2], bounds[5]) * METRES_PER_MILLIMETRE));
     getElement("panels").append(...panels.map(({ element }) => element));
     const aspect = panels[0].element.clientWidth / panels[0].element.clientHeight;
     const orientation = { bearing: getSetting("bearing", 0), tilt: getSetting("tilt", DEFAULT_TILT_DEGREES) };
     this.view = new MapCamera(getElement("panels"), target, getSetting("distance", 1.8 * Math.max((x1 - x0) / aspect, y1 - y0)), orientation);
     showLegend("key", Object.entries(KEY_COLORS).map(([label, color]) => ({ label, color: new THREE.Color(color) })));
-    for (const elevation of [...grid.layer_elevations_mm].reverse()) {
-      const ids = levels.filter((level) => level.elevation_mm === elevation).map(({ id }) => id);
+    const levels = panels.flatMap(({ catalog }) => catalog.levels);
+    for (const elevation of [...new Set(panels.flatMap(({ catalog }) => catalog.density_grid.layer_elevations_mm))].sort((a, b) => b - a)) {
+      const ids = [...new Set(levels.filter((level) => level.elevation_mm === elevation).map(({ id }) => id))];
       const label = `${elevation / 1000} m: ${ids.slice(0, 2).join(", ")}${ids.length > 2 ? ", …" : ""}`;
       this.floorPicker.add(new Option(label, String(elevation), false, settings.get("floor") === String(elevation)));
     }
@@ -97,6 +105,8 @@ class Viewer {
     this.view.controls.addEventListener("change", () => (this.needsRender = true));
     new ResizeObserver(() => (this.needsRender = true)).observe(getElement("panels"));
     const addressTimer = setInterval(() => this.writeAddress(), POLL_INTERVAL_MS);
+    // Browsers limit the rate of history.replaceState, so playback and dragging leave the address to the timer.
+    for (const type of ["change", "click"]) addEventListener(type, () => this.writeAddress());
     // history.replaceState does not fire this event.
     addEventListener("hashchange", ({ newURL }) => {
       clearInterval(addressTimer);
@@ -149,25 +159,30 @@ class Viewer {
   }
 
   private fillLocationPicker(): void {
-    const { shapes } = this.panels[0].catalog;
     const picker = getElement<HTMLSelectElement>("location");
-    const locations = LOCATION_KINDS.flatMap((kind) => shapes.filter((shape) => shape.kind === kind));
-    const closedShapes = this.panels.flatMap(({ catalog, closures }) => closures.map(({ shape }) => catalog.shapes[shape]));
-    locations.push(...new Map(closedShapes.filter(({ kind }) => kind === "road").map((road) => [road.id, road])).values());
-    for (const { kind, id } of locations) picker.add(new Option(`${id} (${kind})`));
+    const locations = new Map<string, [Shape, Placement]>();
+    for (const kind of LOCATION_KINDS) {
+      for (const { catalog, closures, placement } of this.panels) {
+        for (const shape of kind === "road" ? closures.map((closure) => catalog.shapes[closure.shape]) : catalog.shapes) {
+          const label = `${shape.id} (${kind})`;
+          if (shape.kind === kind && !locations.has(label)) locations.set(label, [shape, placement]);
+        }
+      }
+    }
+    for (const label of locations.keys()) picker.add(new Option(label, label));
     picker.onchange = () => {
-      if (picker.selectedIndex === 0) return;
-      this.moveToShape(locations[picker.selectedIndex - 1]);
+      const location = locations.get(picker.value);
+      if (location) this.moveToShape(...location);
       picker.selectedIndex = 0;
     };
   }
 
-  private moveToShape(shape: Shape): void {
+  private moveToShape(shape: Shape, placement: Placement): void {
     const elevations = listElevations(shape).map(String);
     if (!elevations.includes(this.floorPicker.value)) this.floorPicker.value = elevations[0];
     for (const { labels } of this.panels) labels.target = shape;
     this.needsRender = true;
-    const { center, radius } = measureShapes([shape]).getBoundingSphere(new THREE.Sphere());
+    const { center, radius } = placement.convertExtentToShared(measureShapes([shape])).getBoundingSphere(new THREE.Sphere());
     this.view.moveToTarget(center, Math.max(MIN_LOCATION_DISTANCE, 4 * radius));
   }
 
@@ -179,7 +194,7 @@ class Viewer {
   private makeRequest(): FrameRequest {
     const catalogs = this.panels.map(({ catalog }) => catalog);
     const isSmall = catalogs.every(({ cohorts }) => cohorts.reduce((sum, { count }) => sum + count, 0) <= MAX_WHOLE_AGENT_COUNT);
-    const bounds = catalogs.map((catalog) => catalog.bounds).reduce((union, box) => union.map((value, axis) => (axis < 3 ? Math.min : Math.max)(value, box[axis])) as typeof box);
+    const bounds = this.panels.map(({ catalog, placement }) => placement.convertBoxToShared(catalog.bounds)).reduce((union, box) => union.map((value, axis) => (axis < 3 ? Math.min : Math.max)(value, box[axis])) as typeof box);
     const isNear = this.view.getDistance() < MAX_AGENT_DISTANCE;
     const { box, coversView } = isSmall ? { box: bounds, coversView: true } : isNear ? this.view.getAgentBox(bounds) : { box: null, coversView: false };
     // Each density interval divides the longer ones.
@@ -217,7 +232,7 @@ class Viewer {
 
 async function startViewer(): Promise<void> {
   const runs = await new RunClient("/runs").fetchJson<ListedRun[]>("");
-  const viewer = new Viewer(await Promise.all(runs.map(openPanel)), new URLSearchParams(location.hash.slice(1)));
+  const viewer = new Viewer(await openPanels(runs), new URLSearchParams(location.hash.slice(1)));
   await Promise.all([viewer.runRenderLoop(), viewer.runLoadLoop(), viewer.runPollLoop()]);
 }
 

@@ -5,15 +5,18 @@ import { buildAgents, buildDensity, countPoints, pointMaterial } from "./crowd";
 import { Floor } from "./floor";
 import { buildFloorPlan } from "./floor_plan";
 import { Labels } from "./labels";
+import type { Placement } from "./placement";
 import { buildRegions } from "./regions";
 import type { Box, Catalog, Closure, Counts, Layout, RunClient, RunState } from "./run_client";
 
 export const TICKS_PER_SECOND = 10;
 const MAX_LISTED_CLOSURE_COUNT = 5;
+/** The order in which the caption lists the closures of one tick. */
+const CLOSURE_KINDS = ["exit", "connector", "door", "road"];
 
 export interface FrameRequest {
   tick: number;
-  /** The agents to show; null for none. */
+  /** The agents to show, in the shared coordinates; null for none. */
   box: Box | null;
   /** Whether density shows the world outside `box`. Otherwise `box` covers the view. */
   hasDensity: boolean;
@@ -63,7 +66,7 @@ export class Panel {
   private plan: { key: string; object: THREE.Group } | null = null;
   private content: THREE.Group | null = null;
 
-  constructor(private readonly client: RunClient, readonly catalog: Catalog, title: string) {
+  constructor(private readonly client: RunClient, readonly catalog: Catalog, readonly placement: Placement, title: string) {
     const caption = makeElement("caption");
     caption.append(title, this.stateLine, this.frameLines);
     this.element.append(this.renderer.domElement, this.labels.element, caption);
@@ -77,7 +80,8 @@ export class Panel {
       // An exit may have become full.
       if (runState.description !== this.runState.description) this.closures = await this.client.fetchJson<Closure[]>("/closures");
       this.runState = runState;
-      this.stateLine.textContent = this.runState.description;
+      // The names of these end reasons mean nothing to a reader, and the rest of the description explains them.
+      this.stateLine.textContent = this.runState.description.replace(/^(ticks|duration|unknown): /, "");
       this.stateLine.dataset.state = this.runState.end_reason ?? this.runState.state;
     } catch (error) {
       this.stateLine.textContent = `unreachable: ${(error as Error).message}`;
@@ -104,10 +108,14 @@ export class Panel {
     const lastTick = Math.min(request.tick, tickCount - 1);
     const interval = request.hasDensity && !(isPastEnd && endReason === "evacuated") ? this.catalog.density_grid.interval_ticks : 1;
     const counts = await this.fetchCounts(lastTick - (lastTick % interval));
-    frame.closures = this.closures.filter(({ first_tick, end_tick }) => first_tick <= counts.tick && counts.tick < (end_tick ?? Infinity));
+    const closures = this.closures.filter(({ first_tick, end_tick }) => first_tick <= counts.tick && counts.tick < (end_tick ?? Infinity));
+    // An exit may be both full and closed, and the later cause counts.
+    frame.closures = [...new Map(closures.sort((a, b) => a.first_tick - b.first_tick).map((closure) => [closure.shape, closure])).values()];
+    const getRank = ({ shape }: Closure): number => CLOSURE_KINDS.indexOf(this.catalog.shapes[shape].kind);
     // The latest come first, since those tell a fork from its parent.
-    const closedIds = [...frame.closures].sort((a, b) => b.first_tick - a.first_tick).map(({ shape, is_full }) => this.catalog.shapes[shape].id + (is_full ? " (full)" : ""));
-    const lines = [describeCounts(counts) + (await this.addContent(frame, request, counts))];
+    const closedIds = [...frame.closures].sort((a, b) => b.first_tick - a.first_tick || getRank(a) - getRank(b)).map(({ shape, is_full }) => this.catalog.shapes[shape].id + (is_full ? " (full)" : ""));
+    const box = request.box && this.placement.convertBoxToLocal(request.box);
+    const lines = [describeCounts(counts) + (await this.addContent(frame, { ...request, box }, counts))];
     if (closedIds.length > MAX_LISTED_CLOSURE_COUNT) closedIds.splice(MAX_LISTED_CLOSURE_COUNT, Infinity, `and ${closedIds.length - MAX_LISTED_CLOSURE_COUNT} more`);
     if (closedIds.length > 0) lines.push(`closed now: ${closedIds.join(", ")}`);
     if (isCutOff) lines.push(`nothing is known of later ticks: this is the state at ${counts.tick / TICKS_PER_SECOND} s`);
@@ -138,15 +146,16 @@ export class Panel {
     camera.aspect = width / height;
     camera.updateProjectionMatrix();
     pointMaterial.uniforms.pixelsPerRadian.value = (devicePixelRatio * height * camera.projectionMatrix.elements[5]) / 2;
-    this.renderer.render(this.scene, camera);
-    this.labels.placeLabels(camera, width, height);
+    const localCamera = this.placement.convertCameraToLocal(camera);
+    this.renderer.render(this.scene, localCamera);
+    this.labels.placeLabels(localCamera, width, height);
   }
 
   private fetchCounts(tick: number): Promise<Counts> {
     return this.client.fetchJson<Counts>(`/ticks/${tick}/counts`);
   }
 
-  /** Fills `content`, and returns what the caption says of it. */
+  /** Fills `content`, and returns what the caption says of it. `box` is in the run's coordinates. */
   private async addContent({ floor, content }: Frame, { box, hasDensity, hasRegions }: FrameRequest, counts: Counts): Promise<string> {
     const route = `/ticks/${counts.tick}`;
     const [entities, cells, layout] = await Promise.all([
