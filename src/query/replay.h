@@ -5,7 +5,8 @@
 namespace throng {
 
 struct ReplayRequest {
-  /// Absent to continue from the tick of the previous request, which is not after `tick`.
+  /// Absent to continue from the tick of the previous request, which is not after `tick`. Without a previous
+  /// one, `tick` is 0, and the result has only the state.
   std::optional<ReferenceSimulation::Start> start;
   Tick tick = 0;
   /// Absent for the density records.
@@ -25,6 +26,8 @@ class Replay {
  public:
   virtual ~Replay() = default;
   virtual ReplayResult compute_tick(ReplayRequest request) = 0;
+  /// Makes compute_tick throw, unless it runs in this process. Any thread may call it.
+  virtual void interrupt_computation() {}
 };
 
 /// A replay on all cores of this process. The model trusts the entities and tables of a request.

@@ -11,6 +11,7 @@ namespace {
 /// The viewer shows two runs side by side.
 constexpr size_t kMaxCachedReplayCount = 2;
 constexpr std::chrono::seconds kReplayIdleTimeout{60};
+constexpr std::chrono::milliseconds kPreemptionPollInterval{100};
 
 Tick find_retained_tick(RunReader& reader, Tick tick) {
   return reader.get_progress().get_retention().find_stored_tick(tick);
@@ -28,6 +29,10 @@ struct CachedReplay {
   std::unique_ptr<Replay> replay;
   /// Of its last request.
   Tick tick = kNoTick;
+  /// Only the request that has set this changes `replay` and `tick`, or removes the entry.
+  bool is_busy = false;
+  bool is_preempted = false;
+  /// While it is busy, when it may be preempted; otherwise when it is removed.
   std::chrono::steady_clock::time_point expiry_time{};
 };
 
@@ -35,66 +40,105 @@ class ReplayCache {
  public:
   ReplayResult replay_tick(RunReader& reader, const ReplaySource& source, Tick tick,
                            const std::optional<Box3>& box) {
+    const auto entry = acquire_replay(reader.get_definition(), source);
+    try {
+      ReplayResult result = compute_verified_tick(*entry, reader, source, tick, box);
+      const std::lock_guard lock(mutex_);
+      entry->tick = tick;
+      entry->is_busy = entry->is_preempted = false;
+      entry->expiry_time = std::chrono::steady_clock::now() + kReplayIdleTimeout;
+      replays_.splice(replays_.end(), replays_, entry);
+      replay_released_.notify_all();
+      return result;
+    } catch (...) {
+      const std::lock_guard lock(mutex_);
+      replays_.erase(entry);
+      replay_released_.notify_all();
+      throw;
+    }
+  }
+
+ private:
+  /// Waits until the run's replay, or the place of another, is not busy.
+  std::list<CachedReplay>::iterator acquire_replay(const RunDefinition& definition,
+                                                   const ReplaySource& source) {
+    std::unique_lock lock(mutex_);
+    for (;; replay_released_.wait_for(lock, kPreemptionPollInterval)) {
+      const auto is_own = [&](const CachedReplay& cached) {
+        return cached.cache_key == source.cache_key && cached.definition == definition;
+      };
+      auto entry = std::ranges::find_if(replays_, is_own);
+      if (entry == replays_.end() && replays_.size() < kMaxCachedReplayCount)
+        entry = replays_.insert(replays_.end(), {source.cache_key, definition});
+      if (entry == replays_.end()) {
+        entry = std::ranges::min_element(replays_, {}, [](const CachedReplay& cached) {
+          return std::pair(cached.is_busy, cached.expiry_time);
+        });
+      }
+      const auto now = std::chrono::steady_clock::now();
+      if (!entry->is_busy) {
+        if (!is_own(*entry)) *entry = {source.cache_key, definition};
+        entry->is_busy = true;
+        entry->expiry_time = now + source.preemption_timeout;
+        return entry;
+      }
+      if (now >= entry->expiry_time && entry->replay) {
+        entry->is_preempted = true;
+        entry->replay->interrupt_computation();
+      }
+    }
+  }
+
+  ReplayResult compute_verified_tick(CachedReplay& cached, RunReader& reader, const ReplaySource& source,
+                                     Tick tick, const std::optional<Box3>& box) {
     const Tick retained_tick = find_retained_tick(reader, tick);
     const StateSummary expected = read_tick_summary(reader, tick).state;
-    const std::lock_guard lock(mutex_);
-    // After an exception, the replay is not put back.
-    CachedReplay cached = take_replay(reader.get_definition(), source);
-    const auto compute_tick = [&] {
-      ReplayRequest request{.tick = tick, .box = box};
-      if (cached.tick < retained_tick || cached.tick > tick)
-        request.start = read_simulation_start(reader, retained_tick);
-      return cached.replay->compute_tick(std::move(request));
-    };
+    if (cached.tick == kNoTick) {
+      std::unique_ptr<Replay> replay = source.start_replay();
+      const std::lock_guard lock(mutex_);
+      cached.replay = std::move(replay);
+    }
+    ReplayRequest request{.tick = tick, .box = box};
+    if (cached.tick < retained_tick || cached.tick > tick)
+      request.start = read_simulation_start(reader, retained_tick);
     ReplayResult result;
     try {
-      result = compute_tick();
+      result = cached.replay->compute_tick(std::move(request));
     } catch (const CorruptDataError&) {
-      if (cached.tick == kNoTick) throw;
+      if (const std::lock_guard lock(mutex_); cached.is_preempted) {
+        throw UnavailableError(
+            "the recomputation of the thinned tick {} took over {} ms, while others waited", tick,
+            source.preemption_timeout.count());
+      }
+      if (std::exchange(cached.tick, kNoTick) == kNoTick) throw;
       // The process of a cached replay may have ended while it was idle.
-      cached.replay.reset();
-      cached = take_replay(reader.get_definition(), source);
-      result = compute_tick();
+      return compute_verified_tick(cached, reader, source, tick, box);
     }
     if (result.state != expected) {
       throw CorruptDataError("the thinned tick {} was recomputed with digest {}, but is committed with {}",
                              tick, format_hash(result.state.digest), format_hash(expected.digest));
     }
-    cached.tick = tick;
-    cached.expiry_time = std::chrono::steady_clock::now() + kReplayIdleTimeout;
-    replays_.push_back(std::move(cached));
-    replay_added_.notify_one();
     return result;
-  }
-
- private:
-  CachedReplay take_replay(const RunDefinition& definition, const ReplaySource& source) {
-    const auto entry = std::ranges::find_if(replays_, [&](const CachedReplay& cached) {
-      return cached.cache_key == source.cache_key && cached.definition == definition;
-    });
-    if (entry != replays_.end()) {
-      CachedReplay cached = std::move(*entry);
-      replays_.erase(entry);
-      return cached;
-    }
-    if (replays_.size() == kMaxCachedReplayCount) replays_.pop_front();
-    return {source.cache_key, definition, source.start_replay()};
   }
 
   void remove_expired_replays(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
-    while (replay_added_.wait(lock, stop_token, [this] { return !replays_.empty(); }) &&
+    const auto find_idle_replay = [this] {
+      return std::ranges::find(replays_, false, &CachedReplay::is_busy);
+    };
+    while (replay_released_.wait(lock, stop_token, [&] { return find_idle_replay() != replays_.end(); }) &&
            !stop_token.stop_requested()) {
-      const auto expiry_time = replays_.front().expiry_time;
-      replay_added_.wait_until(lock, stop_token, expiry_time, [] { return false; });
-      std::erase_if(replays_, [&](const auto& replay) { return replay.expiry_time <= expiry_time; });
+      const auto expiry_time = find_idle_replay()->expiry_time;
+      replay_released_.wait_until(lock, stop_token, expiry_time, [] { return false; });
+      std::erase_if(replays_,
+                    [&](const auto& replay) { return !replay.is_busy && replay.expiry_time <= expiry_time; });
     }
   }
 
   std::mutex mutex_;
-  /// The least recently used first.
+  /// Of the idle ones, the least recently used first.
   std::list<CachedReplay> replays_;
-  std::condition_variable_any replay_added_;
+  std::condition_variable_any replay_released_;
   std::jthread expiry_thread_{std::bind_front(&ReplayCache::remove_expired_replays, this)};
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 
 #include "query/replay.h"
@@ -29,14 +30,17 @@ struct ReplaySource {
   /// Runs share a replay if their definitions and these keys are equal. A process that serves several users
   /// gives each run its own, because an uploaded run may have other states than its definition gives.
   uint64_t cache_key = 0;
+  /// A request that waits for this run's replay interrupts it after this time. A coordinator admits replays
+  /// of about 20 s.
+  std::chrono::milliseconds preemption_timeout = std::chrono::seconds(60);
 };
 
 /// As RunReader::read_entities and RunReader::read_density_records. They step the whole world from the
 /// retained tick before the thinned `tick`. They throw InputError for a run of another model version, and
 /// CorruptDataError unless the result has the committed digest.
 ///
-/// A process replays one tick at a time. It keeps the models and the last ticks of two runs for a minute,
-/// so that a later tick of the same interval costs only the steps in between.
+/// A process replays one tick each of two runs at a time. It keeps the models and the last ticks of two runs
+/// for a minute, so that a later tick of the same interval costs only the steps in between.
 std::vector<Entity> replay_entities(RunReader& reader, const ReplaySource& source, Tick tick,
                                     const Box3& box);
 std::vector<Bytes> replay_density_records(RunReader& reader, const ReplaySource& source, Tick tick);

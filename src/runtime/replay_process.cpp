@@ -151,6 +151,8 @@ class ReplayProcess final : public Replay {
     return result;
   }
 
+  void interrupt_computation() override { ::kill(pid_, SIGKILL); }
+
  private:
   void call_process(const std::function<void(const ReplayChannel&)>& call) const {
     try {

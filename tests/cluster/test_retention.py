@@ -130,16 +130,19 @@ def test_the_leader_recomputes_each_runs_thinned_ticks_in_a_process_of_its_own(c
     wait_until(lambda: not any(is_running(pid) for pid in pids))
 
 
-@pytest.mark.xfail(strict=False, reason="known issue J3")
 def test_a_hung_recomputation_does_not_block_the_thinned_reads_of_another_run(cluster, scenario):
     runs = [cluster.submit_run(scenario, "--retain-ticks", 20, "--wait") for _ in range(2)]
-    fetch_bytes(f"{runs[0]}/ticks/33/entities.bin")
+    expected = fetch_bytes(f"{runs[0]}/ticks/33/entities.bin")
     leader = cluster.find_leader()
     (pid,) = list_children(leader["pid"])
     os.kill(pid, signal.SIGSTOP)
     try:
-        with pytest.raises(TimeoutError):
-            urllib.request.urlopen(f"{runs[0]}/ticks/34/entities.bin", timeout=2)
-        urllib.request.urlopen(f"{runs[1]}/ticks/33/entities.bin", timeout=5).close()
+        # More requests than any queue has handlers.
+        for route in ["34/entities.bin", f"34/difference.bin?other={runs[1][-16:]}"] * 4:
+            with pytest.raises(TimeoutError):
+                urllib.request.urlopen(f"{runs[0]}/ticks/{route}", timeout=0.3)
+        assert fetch_bytes(f"{runs[1]}/ticks/33/entities.bin") == expected
+        assert fetch_bytes(f"{runs[1]}/catalog")
+        assert is_running(pid)
     finally:
         os.kill(pid, signal.SIGKILL)

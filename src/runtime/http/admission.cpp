@@ -33,6 +33,22 @@ ResourcePool::Lease ResourcePool::acquire_lease(uint64_t amount) {
           }};
 }
 
+ResourcePool::Lease KeyedTurns::acquire_turn(const std::string& key) {
+  struct Turn {
+    std::shared_ptr<ResourcePool> pool;
+    ResourcePool::Lease lease;
+  };
+  const auto turn = std::make_shared<Turn>();
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(pools_, [](const auto& entry) { return entry.second.expired(); });
+    turn->pool = pools_[key].lock();
+    if (!turn->pool) pools_[key] = turn->pool = std::make_shared<ResourcePool>(1);
+  }
+  turn->lease = turn->pool->acquire_lease(1);
+  return turn;
+}
+
 struct AdmissionQueue::CountedBody {
   /// It is returned after the memory is freed.
   ResourcePool::Lease lease;

@@ -33,6 +33,17 @@ class ResourcePool {
   std::list<std::condition_variable> waiters_;
 };
 
+/// Gives the requests with one key a turn at a time.
+class KeyedTurns {
+ public:
+  /// Throws as ResourcePool::acquire_lease.
+  ResourcePool::Lease acquire_turn(const std::string& key);
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::weak_ptr<ResourcePool>> pools_;
+};
+
 /// Bounds the running handlers of one kind of request, and the bytes of their responses that are being sent.
 class AdmissionQueue {
  public:

@@ -322,8 +322,16 @@ void add_read_routes(HttpServer& server, const CoordinatorProxy& proxy) {
     const SharedFile file = proxy.open_run_file(get_path_run(request), RunFile::kWorld);
     return make_binary_response(file->bytes, file);
   });
+  const auto classify_comparison = [readers](const HttpRequest& request) {
+    const RunLookup find_run = [&](const std::string& id) { return readers->find_reader(parse_run_id(id)); };
+    const RunLookup find_other_run = [&](const std::string&) {
+      return find_run(request.find_parameter("other").value_or(""));
+    };
+    return classify_tick_read(find_other_run, classify_tick_read(find_run, Workload::kLargeRead, request),
+                              request);
+  };
   server.add_route(
-      "GET", "/runs/*/ticks/*/difference.bin", Workload::kLargeRead,
+      "GET", "/runs/*/ticks/*/difference.bin", classify_comparison,
       [proxy, readers](const HttpRequest& request) {
         return make_array_response(encode_entity_difference(compare_on_nodes(proxy, *readers, request)));
       });

@@ -100,7 +100,9 @@ class HttpServer::Dispatcher {
     queues_.try_emplace(Workload::kSmallRead, 32, 128 * kMebibyte);
     // Each read of a whole city holds several hundred megabytes.
     queues_.try_emplace(Workload::kLargeRead, 4, 256 * kMebibyte);
-    queues_.try_emplace(Workload::kRecomputation, 1, 128 * kMebibyte);
+    // Two runs are recomputed at once. The request of a third preempts one that hangs
+    // (query/tick_replayer.h).
+    queues_.try_emplace(Workload::kRecomputation, 3, 128 * kMebibyte);
   }
 
   void add_route(Route route) { routes_.push_back(std::move(route)); }
@@ -170,6 +172,9 @@ class HttpServer::Dispatcher {
     if (workload == Workload::kUpload)
       request.stream_body = std::bind_front(&HttpConnection::read_body, &connection);
     if (!queues_.contains(workload)) return route->handle(request);
+    const ResourcePool::Lease run_turn = workload == Workload::kRecomputation
+                                             ? recomputation_turns_.acquire_turn(request.wildcards.at(0))
+                                             : nullptr;
     if (workload != Workload::kSubmission)
       return queues_.at(workload).run_handler([&] { return route->handle(request); });
 
@@ -183,6 +188,7 @@ class HttpServer::Dispatcher {
   std::vector<Route> routes_;
   ResponseFilter filter_;
   std::map<Workload, AdmissionQueue> queues_;
+  KeyedTurns recomputation_turns_;
   /// Parsed JSON can be fifty times as large as its text.
   ResourcePool body_bytes_{kMaxBodyBytes};
 };

@@ -22,7 +22,7 @@ enum class Workload : uint8_t {
   kMetadata,
   kSmallRead,
   kLargeRead,
-  /// A read of a thinned tick.
+  /// A read of a thinned tick. Those with equal first wildcards, which name the run, take turns.
   kRecomputation,
 };
 

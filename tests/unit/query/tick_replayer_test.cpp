@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+#include <latch>
+
 #include "compiler/compiler.h"
 #include "storage/entity_codec.h"
 #include "storage/run_directory.h"
@@ -124,6 +127,51 @@ TEST(TickReplayer, RefusesAResultWithAnotherDigestThanTheCommittedOne) {
   const std::unique_ptr<RunReader> reader = open_thinned_run(run);
   EXPECT_THROW(reader->read_entities(60, {{0, 0, 0}, {1, 1, 1}}), CorruptDataError);
   EXPECT_TRUE(reader->read_entities(61, kEverywhere) == run->states[61]);
+}
+
+/// Computes until it is interrupted.
+class HungReplay final : public Replay {
+ public:
+  explicit HungReplay(std::latch& start_latch) : start_latch_(start_latch) {}
+
+  ReplayResult compute_tick(ReplayRequest) override {
+    start_latch_.count_down();
+    is_interrupted_.wait(false);
+    throw CorruptDataError("the process has ended");
+  }
+  void interrupt_computation() override {
+    is_interrupted_ = true;
+    is_interrupted_.notify_all();
+  }
+
+ private:
+  std::latch& start_latch_;
+  std::atomic<bool> is_interrupted_ = false;
+};
+
+TEST(TickReplayer, AWaitingRequestPreemptsHungReplays) {
+  const auto run = std::make_shared<ThinnedRun>(9);
+  const std::unique_ptr<RunReader> reader = open_thinned_run(run);
+  std::array<std::latch, 2> start_latches = {std::latch(1), std::latch(1)};
+  std::vector<std::future<void>> hung_reads;
+  for (const uint64_t key : {0, 1}) {
+    hung_reads.push_back(std::async(std::launch::async, [&, key] {
+      const ReplaySource source{[&] { return std::make_unique<HungReplay>(start_latches[key]); }, key, {}};
+      EXPECT_THROW(replay_entities(*reader, source, 51, kEverywhere), UnavailableError);
+    }));
+    start_latches[key].wait();
+  }
+  // The first waits for a free entry, and the others for that of their own run.
+  for (const uint64_t key : {2, 0, 1}) {
+    const ReplaySource source{[&] { return make_local_replay(run->load_world(), run->definition); }, key};
+    EXPECT_TRUE(replay_entities(*reader, source, 51, kEverywhere) == run->states[51]);
+  }
+}
+
+TEST(TickReplayer, AReplayWithoutAStartHasTheStateOfTickZero) {
+  const auto run = std::make_shared<ThinnedRun>(10);
+  EXPECT_EQ(make_local_replay(run->load_world(), run->definition)->compute_tick({}).state,
+            run->batch.ticks[0].state);
 }
 
 TEST(TickReplayer, RunsWithDifferentCacheKeysShareNoSimulation) {
