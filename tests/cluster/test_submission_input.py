@@ -7,7 +7,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from throng_cli import run_throng, start_cluster
+from throng_cli import run_throng, start_cluster, wait_until
 
 
 @pytest.fixture
@@ -22,7 +22,7 @@ def send_request(url, body=None, method=None):
     data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
     try:
         with opener.open(urllib.request.Request(url, data, method=method), timeout=120) as response:
-            return response.status, json.load(response)
+            return response.status, json.loads(response.read() or "null")
     except urllib.error.HTTPError as error:
         return error.code, json.load(error)
 
@@ -69,6 +69,21 @@ def test_a_world_file_enters_a_cluster_only_under_its_sha256(small_cluster, scen
     ]:
         status, answer = send_request(f"{url}/runs", request | {"world_file_hash": definition["world_hash"]})
         assert (status, message in answer.get("error", "")) == (400, True), answer
+
+
+def test_a_world_file_expires_unless_a_run_names_it(small_cluster, scenario):
+    def find_files(pattern):
+        return list(small_cluster.directory.glob(f"worlds/{pattern}"))
+
+    run = small_cluster.submit_run(scenario, "--ticks", 1, "--wait")
+    wait_until(lambda: not find_files("*.throng-unclaimed"))
+    name = hashlib.sha256(b"unused").hexdigest()[:32]
+    assert send_request(f"{small_cluster.find_leader()['url']}/worlds/{name}", b"unused", "PUT")[0] == 200
+    (marker,) = find_files(f"{name}.throng-unclaimed")
+    # The time of the upload.
+    marker.write_text("0")
+    wait_until(lambda: not find_files(f"{name}.*"))
+    assert find_files(send_request(f"{run}/definition")[1]["world_hash"] + ".bin")
 
 
 def test_an_urgent_run_and_an_urgent_fork_go_first(small_cluster, scenario):

@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "protocol/common/compute_watchdog.h"
+#include "protocol/common/unclaimed_files.h"
 #include "protocol/coordinator/cluster/cluster_fence.h"
 #include "protocol/coordinator/standby/history_follower.h"
 #include "protocol/coordinator/term/removal_guards.h"
@@ -139,7 +140,7 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void start_upload(RunId run, Callback<UploadStart> callback) override {
-    serve_call(std::move(callback), kCallTimeout,
+    serve_call(std::move(callback), kTransferTimeout,
                [&](const auto& answer) { get_loaded_archive(run).start_upload(answer); });
   }
 
@@ -443,7 +444,8 @@ class CoordinatorMachine final : public Coordinator {
     });
   }
 
-  /// Evicts the files of deleted runs from the cache, and finds out whether its disk is full or read-only.
+  /// Evicts the files of deleted runs, and unclaimed ones, from the cache, and finds out whether its disk is
+  /// full or read-only.
   void check_cache() {
     cache_check_time_ = scheduler_.get_time();
     const std::set<std::string> hashes = list_unused_files(run_table_);
@@ -451,10 +453,22 @@ class CoordinatorMachine final : public Coordinator {
       if (!evicted_hashes_.contains(hash)) files_.evict_file(parse_hash(hash));
     }
     evicted_hashes_ = hashes;
+    std::set<std::string> claimed_hashes;
+    for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
+      if (!entry.is_deleted()) claimed_hashes.insert(entry.world_hash());
+    }
     scheduler_.run_task(
         Executor::kDisk,
-        [&file_system = environment_.get_file_system(), directory = config_.world_directory] {
-          return file_system.get_available_bytes(directory);
+        [&file_system = environment_.get_file_system(), directory = config_.world_directory,
+         claimed_hashes = std::move(claimed_hashes), unix_time_us = environment_.get_unix_time_us()] {
+          const uint64_t available_bytes = file_system.get_available_bytes(directory);
+          try {
+            remove_unclaimed_files(file_system, directory, claimed_hashes, unix_time_us, available_bytes);
+          } catch (const std::system_error& error) {
+            // Another coordinator that shares the directory may have removed a marker.
+            spdlog::debug("cannot remove unclaimed world files: {}", error.what());
+          }
+          return available_bytes;
         },
         [this](const TaskResult<uint64_t>& available_bytes) {
           is_disk_full_ = available_bytes.value < kMinAvailableBytes;

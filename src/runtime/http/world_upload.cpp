@@ -2,6 +2,7 @@
 
 #include "base/stop_signals.h"
 #include "base/stream_hasher.h"
+#include "protocol/common/unclaimed_files.h"
 #include "protocol/coordinator.h"
 
 namespace throng {
@@ -21,6 +22,8 @@ void store_uploaded_world(FileSystem& file_system, const std::filesystem::path& 
       throw InputError("the SHA-256 of the uploaded world starts with {}, not {}", format_hash(hash),
                        hash_text);
     file->sync_file();
+    mark_unclaimed_file(file_system, world_directory, expected_hash,
+                        std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1));
     temporary.replace_target();
   } catch (const CorruptDataError& error) {
     throw InputError("{}", error.what());
