@@ -1,5 +1,6 @@
 #include "runtime/http/cluster_client.h"
 
+#include <atomic>
 #include <future>
 #include <regex>
 #include <sstream>
@@ -18,6 +19,7 @@ constexpr auto kDiscoveryTimeout = std::chrono::milliseconds(700);
 constexpr auto kResponseTimeout = std::chrono::seconds(180);
 constexpr auto kLeaderCheckInterval = std::chrono::milliseconds(500);
 constexpr int kMaxFailedCheckCount = 4;
+constexpr size_t kMaxBodyWriteBytes = 16 << 10;
 constexpr auto kRetryDelay = std::chrono::milliseconds(10);
 
 std::string_view get_scheme(std::string_view url) {
@@ -53,11 +55,13 @@ std::string take_body(httplib::Response response, const std::string& target) {
   return std::move(response.body);
 }
 
+/// Sets `has_progressed` whenever a part of the request's or the response's body has been transferred.
 httplib::Result send_once(HttpClient& client, const std::string& method, const std::string& target,
-                          std::string_view body) {
+                          std::string_view body, std::atomic<bool>& has_progressed) {
   if (method == "PUT") {
-    const auto write_body = [body](size_t offset, size_t size, httplib::DataSink& sink) {
-      return sink.write(body.data() + offset, size);
+    const auto write_body = [body, &has_progressed](size_t offset, size_t size, httplib::DataSink& sink) {
+      has_progressed = true;
+      return sink.write(body.data() + offset, std::min(size, kMaxBodyWriteBytes));
     };
     return client.Put(target, body.size(), write_body, "application/octet-stream");
   }
@@ -65,6 +69,10 @@ httplib::Result send_once(HttpClient& client, const std::string& method, const s
   request.method = method;
   request.path = target;
   request.body = body;
+  request.progress = [&has_progressed](uint64_t, uint64_t) {
+    has_progressed = true;
+    return true;
+  };
   if (!body.empty()) request.set_header("Content-Type", "application/json");
   return client.send(request);
 }
@@ -154,13 +162,17 @@ ClusterClient::LeaderConnection ClusterClient::connect_to_leader() const {
 
 httplib::Result ClusterClient::send_to_leader(LeaderConnection& connection, const std::string& method,
                                               const std::string& target, std::string_view body) const {
-  auto result =
-      std::async(std::launch::async, [&] { return send_once(*connection.client, method, target, body); });
+  std::atomic<bool> has_progressed = false;
+  auto result = std::async(std::launch::async, [&] {
+    return send_once(*connection.client, method, target, body, has_progressed);
+  });
   for (int failed_check_count = 0; result.wait_for(kLeaderCheckInterval) != std::future_status::ready;) {
     try {
       failed_check_count = connect_to_leader().url == connection.url ? 0 : kMaxFailedCheckCount;
+      has_progressed = false;
     } catch (const UnavailableError&) {
-      ++failed_check_count;
+      // The request itself may saturate the link.
+      failed_check_count = has_progressed.exchange(false) ? 0 : failed_check_count + 1;
     }
     if (failed_check_count >= kMaxFailedCheckCount) connection.client->stop();
   }

@@ -50,7 +50,8 @@ class ClusterClient {
   LeaderConnection acquire_connection();
   /// Prefers a leader that the metadata store has confirmed.
   LeaderConnection connect_to_leader() const;
-  /// A slow response is awaited only while its server is still the leader and answers other requests.
+  /// A slow response is awaited only while its server is still the leader and answers other requests,
+  /// or while bytes of the request or the response arrive.
   httplib::Result send_to_leader(LeaderConnection& connection, const std::string& method,
                                  const std::string& target, std::string_view body) const;
   /// Returns the leader's response, of any status. Throws UnavailableError.

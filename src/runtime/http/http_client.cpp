@@ -1,11 +1,20 @@
 #include "runtime/http/http_client.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
 #include <atomic>
 
 #include "runtime/transport/network.h"
 
 namespace throng {
 namespace {
+
+/// Without a limit, the kernel accepts megabytes at once, and a caller sees no progress on a slow link.
+void limit_unsent_bytes(int socket) {
+  constexpr int kMaxUnsentBytes = 64 << 10;
+  ::setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(kMaxUnsentBytes));
+}
 
 /// Has OpenSSL verify the server's certificate chain and host during the handshake. The host check of
 /// cpp-httplib 0.11 reads 16 bytes from each 4-byte IPv4 alternative name if the host is an IPv6 address.
@@ -67,6 +76,7 @@ std::unique_ptr<HttpClient> make_http_client(const std::string& url,
   }
   ignore_socket_sigpipe();
   client->set_tcp_nodelay(scheme != "unix");
+  if (scheme != "unix") client->set_socket_options(limit_unsent_bytes);
   client->set_keep_alive(true);
   return client;
 }

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "runtime/http/http_server.h"
 
@@ -63,6 +64,39 @@ TEST(ClusterClientTest, LeavesALeaderThatIsNotConfirmedForOneThatIs) {
   EXPECT_EQ(get_server_index(), 0);
   is_confirmed[1] = true;
   EXPECT_EQ(get_server_index(), 1);
+}
+
+// The server acts as a saturated link: the body arrives at about 1 MB/s, and meanwhile probes time out.
+TEST(ClusterClientTest, ARequestThatMakesProgressSurvivesTimeoutsOfTheLeaderProbe) {
+  constexpr int kSaturatedProbeCount = 6;
+  std::atomic<bool> is_uploading = false;
+  std::atomic<int> delayed_probe_count = 0;
+  std::promise<void> client_returned;
+  const std::shared_future<void> has_client_returned = client_returned.get_future();
+  httplib::Server server;
+  server.new_task_queue = [] { return new httplib::ThreadPool(16); };
+  server.Get("/leader", [&](const httplib::Request&, httplib::Response& response) {
+    if (is_uploading && ++delayed_probe_count <= kSaturatedProbeCount) has_client_returned.wait();
+    response.set_content(R"({"is_leader": true})", "application/json");
+  });
+  server.Put("/part",
+             [&](const httplib::Request&, httplib::Response&, const httplib::ContentReader& read_body) {
+               is_uploading = true;
+               read_body([&](const char*, size_t byte_count) {
+                 if (delayed_probe_count <= kSaturatedProbeCount)
+                   has_client_returned.wait_for(std::chrono::microseconds(byte_count));
+                 return true;
+               });
+             });
+  const int port = server.bind_to_any_port("127.0.0.1");
+  const std::jthread listener([&] { server.listen_after_bind(); });
+  while (!server.is_running()) std::this_thread::yield();
+
+  ClusterClient client(fmt::format("http://127.0.0.1:{}", port), std::chrono::seconds(60));
+  const std::string body(32 << 20, 'x');
+  EXPECT_NO_THROW(client.send_request_once("PUT", "/part", body));
+  client_returned.set_value();
+  server.stop();
 }
 
 }  // namespace
