@@ -7,6 +7,8 @@
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <cctype>
+#include <functional>
 #include <memory>
 #include <regex>
 
@@ -19,6 +21,7 @@ namespace {
 
 constexpr long kSecondsPerDay = 86'400;
 constexpr long kValidityDays = 3650;
+constexpr const char* kClientAuthorityName = "Throng client";
 
 template <typename T>
 using Owned = std::unique_ptr<T, void (*)(T*)>;
@@ -132,8 +135,7 @@ std::string_view get_role_unit(Role role) {
   return role == Role::kReader ? "Throng reader" : "Throng user";
 }
 
-std::vector<std::string> list_subject_entries(const X509* certificate, int nid) {
-  const X509_NAME* const subject = X509_get_subject_name(certificate);
+std::vector<std::string> list_subject_entries(const X509_NAME* subject, int nid) {
   std::vector<std::string> values;
   for (int index = X509_NAME_get_index_by_NID(subject, nid, -1); index >= 0;
        index = X509_NAME_get_index_by_NID(subject, nid, index)) {
@@ -145,6 +147,18 @@ std::vector<std::string> list_subject_entries(const X509* certificate, int nid) 
     OPENSSL_free(text);
   }
   return values;
+}
+
+/// Whether `unit` of `certificate`, which is neither a user's nor a reader's, was meant as a role. An
+/// operator's own authority may name a department there, in certificates that have always had the rights of
+/// `client`.
+bool is_unknown_role(const X509* certificate, std::string unit) {
+  for (char& character : unit)
+    character = static_cast<char>(std::tolower(static_cast<unsigned char>(character)));
+  if (unit == "throng" || unit == "throng client" || unit == "throng member") return false;
+  const std::vector<std::string> issuers =
+      list_subject_entries(X509_get_issuer_name(certificate), NID_commonName);
+  return unit.find("throng") != std::string::npos || std::ranges::count(issuers, kClientAuthorityName) > 0;
 }
 
 Owned<SSL_CTX> load_context(const Credentials& credentials) {
@@ -199,7 +213,7 @@ void create_credentials(const std::filesystem::path& directory, const std::vecto
   std::vector<std::string> member_names = names;
   member_names.insert(member_names.end(), {"localhost", "127.0.0.1", "::1"});
   const Identity member = create_authority("Throng member", member_names);
-  const Identity client = create_authority("Throng client", {});
+  const Identity client = create_authority(kClientAuthorityName, {});
   const DeferredSignals signals;
   std::filesystem::create_directories(directory);
   const Credentials member_paths = write_identity(directory / "member", member, member.certificate);
@@ -235,14 +249,17 @@ void issue_credentials(const std::filesystem::path& directory, const std::filesy
 }
 
 ClientIdentity get_client_identity(const X509* certificate) {
-  const std::vector<std::string> units = list_subject_entries(certificate, NID_organizationalUnitName);
-  const std::vector<std::string> names = list_subject_entries(certificate, NID_commonName);
+  const X509_NAME* const subject = X509_get_subject_name(certificate);
+  const std::vector<std::string> units = list_subject_entries(subject, NID_organizationalUnitName);
+  const std::vector<std::string> names = list_subject_entries(subject, NID_commonName);
   for (const Role role : {Role::kReader, Role::kUser}) {
     if (std::ranges::count(units, get_role_unit(role)) == 0) continue;
     // Without a name, a user would own the runs that have no owner.
     if (names.empty() || names.front().empty()) return {Role::kReader};
     return {role, names.front()};
   }
+  if (std::ranges::any_of(units, std::bind_front(is_unknown_role, certificate)))
+    return {Role::kReader, names.empty() ? "" : names.front()};
   return {};
 }
 
