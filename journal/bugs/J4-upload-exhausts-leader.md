@@ -8,6 +8,7 @@
 - **Fix.** `decode_untrusted_history_batch` checks the bytes, ticks, regions and counts before it decodes, and the leader decodes one batch at a time. The client ends a window before those limits.
   [J3](J3-upload-crashes-coordinators.md) ended the sharing.
 - **Cost.** Tables and layouts are decompressed twice. A run cannot be uploaded if one layout has over 250,000 regions, or the tables of one retention interval exceed 28 MiB.
-- **Remainder.** The leader still verifies a part of frames, of up to 256 MiB, on its event loop. The tester of this fix (a model) deposed it with 16 million empty records, and halted another run
-  for 23 to 30 s with 5.6 million empty frames. A bound on their counts needs the client to end a part by them too. `UploadKnownIssueTest.APartWithMoreFramesThanABatchCanHaveIsRefused`.
-- **Tests.** `History.AnUntrustedBatchIsDecodedOnlyWithinTheLimits` and `TickReplayer.RunsWithDifferentCacheKeysShareNoSimulation`.
+- **A gap, found by the tester of this fix (a model).** A part of frames was limited only in bytes. 16 million empty records deposed the leader, and 5.6 million empty frames halted another run for 23 to 30 s.
+- **Second fix.** `FrameAudit` counts before it stores a directory entry: 4,096 frames and 262,144 records per part, a state in each frame, and per tick no more records than the largest layout has.
+  The client ends a part by its records too. The leader still verifies a part on its event loop, which these counts and the 256 MiB bound.
+- **Tests.** `RunTransfer.*`, `tests/fuzz/upload_fuzzer.cpp`, `History.AnUntrustedBatchIsDecodedOnlyWithinTheLimits` and `TickReplayer.RunsWithDifferentCacheKeysShareNoSimulation`.

@@ -174,13 +174,19 @@ class RunCopier {
     });
     std::vector<std::vector<RegionSpan>> tasks;
     double task_bytes = 0;
+    size_t task_record_count = 0;
     for (const RegionSpan& span : spans) {
-      if (tasks.empty() || task_bytes >= kMaxTaskBytes || tasks.back()[0].region.owner != span.region.owner) {
+      const size_t record_count = kMaxRegionRecordCount * (span.ticks.last_tick - span.ticks.first_tick + 1);
+      if (tasks.empty() || task_bytes >= kMaxTaskBytes ||
+          task_record_count + record_count > kMaxUploadedPartRecordCount ||
+          tasks.back()[0].region.owner != span.region.owner) {
         tasks.emplace_back();
         task_bytes = 0;
+        task_record_count = 0;
       }
       tasks.back().push_back(span);
       task_bytes += span.estimated_bytes;
+      task_record_count += record_count;
     }
     return tasks;
   }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <mutex>
+
 #include "query/run_reader.h"
+#include "storage/frame_audit.h"
 
 // Copies the committed ticks of a run as if one new generation computed them: each window of ticks first
 // stores its records, and then its history. So the copy is a valid run at any time (journal/run-transfer.md).
@@ -25,6 +28,23 @@ struct TransferStart {
   Tick tick_count = 0;
   /// With one, all calls are made on the calling thread.
   size_t thread_count = 8;
+};
+
+/// Verifies a run, and stores nothing. Methods throw CorruptDataError.
+class AuditingTarget final : public TransferTarget {
+ public:
+  explicit AuditingTarget(const TransferStart& start)
+      : audit_(start.run, start.generation, start.tick_count) {}
+
+  void store_frames(NodeId owner, ByteSpan frames) override {
+    const std::lock_guard lock(mutex_);
+    audit_.add_frames(owner, frames);
+  }
+  void commit_batch(HistoryBatch batch) override { audit_.verify_batch(batch); }
+
+ private:
+  std::mutex mutex_;
+  FrameAudit audit_;
 };
 
 /// Receives the ticks that the copy has, and those of the source.

@@ -1,5 +1,7 @@
 #include "storage/frame_audit.h"
 
+#include <algorithm>
+
 #include "storage/frame_layout.h"
 #include "storage/untrusted_history.h"
 
@@ -15,9 +17,25 @@ uint64_t hash_retained_marker(uint64_t region) {
   return mix_bits(~region);
 }
 
+/// Stores no directory entry, so it precedes the verification.
+void check_part_limits(ByteSpan frames) {
+  size_t frame_count = 0;
+  size_t record_count = 0;
+  visit_frames(frames, [&](ByteSpan frame) {
+    if (++frame_count > kMaxUploadedBatchTickCount)
+      throw CorruptDataError("a part has more than {} frames", kMaxUploadedBatchTickCount);
+    parse_frame_directory(frame, [&](const RecordHeader&) {
+      if (++record_count > kMaxUploadedPartRecordCount)
+        throw CorruptDataError("a part has more than {} records", kMaxUploadedPartRecordCount);
+      return false;
+    });
+  });
+}
+
 }  // namespace
 
 void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
+  check_part_limits(frames);
   visit_frames(frames, [&](ByteSpan frame) {
     const auto [header, entries] = verify_frame(frame);
     if (header.run != run_ || header.generation != generation_ || header.epoch == kRefillEpoch ||
@@ -26,6 +44,13 @@ void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
           "a frame has run {:016x}, generation {} and tick {}; expected {:016x}, {} and a tick of the batch "
           "from {}",
           header.run, header.generation, header.tick, run_, generation_, first_tick_);
+    }
+    if (std::ranges::none_of(entries, &RecordHeader::is_state, &DirectoryEntry::header))
+      throw CorruptDataError("a frame of tick {} has no state record", header.tick);
+    if ((record_counts_[header.tick] += entries.size()) >
+        kMaxRegionRecordCount * kMaxUploadedBatchRegionCount) {
+      throw CorruptDataError("tick {} has more records than {} regions have", header.tick,
+                             kMaxUploadedBatchRegionCount);
     }
     TickSums& sums = sums_[header.tick];
     for (const DirectoryEntry& entry : entries) {
@@ -44,6 +69,7 @@ void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
 void FrameAudit::verify_batch(const HistoryBatch& batch) {
   if (!batch.counters.has_valid_cpu_seconds())
     throw CorruptDataError("cpu_seconds is {}, expected a duration", batch.counters.cpu_seconds);
+  record_counts_.clear();
   const Retention& retention = batch.retention;
   if (retention.thinned_tick_count != 0 && retention.interval_ticks == 0)
     throw CorruptDataError("{} ticks are thinned without an interval", retention.thinned_tick_count);

@@ -14,7 +14,8 @@ class FrameAudit {
   FrameAudit(uint64_t run, Generation generation, Tick first_tick)
       : run_(run), generation_(generation), first_tick_(first_tick) {}
 
-  /// `frames` are encoded, and of regions that have `owner` in the history's layouts.
+  /// `frames` are encoded, and of regions that have `owner` in the history's layouts. They are within the
+  /// limits of storage/untrusted_history.h.
   void add_frames(NodeId owner, ByteSpan frames);
 
   /// Verifies that `batch` continues the previous one, and that the frames since then tile the layouts of its
@@ -35,6 +36,8 @@ class FrameAudit {
   /// Of the next batch.
   Tick first_tick_;
   std::map<Tick, TickSums> sums_;
+  /// Since the last batch.
+  std::map<Tick, size_t> record_counts_;
 };
 
 }  // namespace throng
