@@ -72,6 +72,29 @@ def test_an_upload_survives_a_lost_response(cluster, scenario, tmp_path, pattern
     assert run_throng("digest", run) == run_throng("digest", tmp_path / "run")
 
 
+def test_an_upload_sends_ticks_again_that_have_lost_both_copies(cluster, scenario, tmp_path):
+    run_throng("run", scenario, "--nodes", 2, "--threads", 1, "--output", tmp_path / "run", "--ticks", 200)
+    (tmp_path / "run/finished").unlink()
+    (tmp_path / "run/committed/201").rename(tmp_path / "run/committed/150")
+    commit_requests = []
+
+    def destroy_first_commit(request, body):
+        if request.endswith("/history") and not body:
+            commit_requests.append(request)
+            if len(commit_requests) == 1:
+                cluster.kill_processes(nodes := cluster.list_processes("node"))
+                for path in cluster.directory.glob("nodes/*/runs/*/state-*.segment"):
+                    path.unlink()
+                cluster.restart_processes(nodes)
+        return body
+
+    with start_proxy(cluster, destroy_first_commit) as url:
+        run = run_throng("cluster", "upload", tmp_path / "run", "--cluster", url).strip()
+    assert len(commit_requests) >= 2
+    run = run.replace(url, cluster.url)
+    assert run_throng("read", run, "--tick", 149) == run_throng("read", tmp_path / "run", "--tick", 149)
+
+
 def test_a_deletion_succeeds_after_a_lost_response(cluster, scenario):
     run = cluster.submit_run(scenario, "--ticks", 1, "--wait")
     patterns = ["DELETE"]

@@ -1,9 +1,5 @@
-#include <gtest/gtest-spi.h>
-
 #include "query/run_transfer.h"
 #include "simulation/cluster_fixture.h"
-#include "storage/frame_audit.h"
-#include "storage/untrusted_history.h"
 
 namespace throng {
 namespace {
@@ -247,15 +243,6 @@ SIMULATION_TEST(UploadTest, WaitsWhileOnlyDrainedNodesCouldBeTheSecondHost) {
   EXPECT_THAT(cluster.list_holders(kUploadedRun), testing::UnorderedElementsAre(NodeId{2}, NodeId{3}));
 }
 
-TEST(UploadKnownIssueTest, APartWithMoreFramesThanABatchCanHaveIsRefused) {
-  const Bytes frame = encode_frame({kUploadedRun, Generation{1}, Epoch{}, 0}, {});
-  Bytes frames;
-  for (size_t count = 0; count <= kMaxUploadedBatchRegionCount; ++count) append_bytes(frames, frame);
-  FrameAudit audit(kUploadedRun, Generation{1}, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(audit.add_frames(NodeId{0}, frames), CorruptDataError),
-                          "throws nothing");
-}
-
 SIMULATION_TEST(UploadTest, ANodeDoesNotExitWhileTicksOnItAreBeingCommitted) {
   TestCluster cluster({6, 6, 1});
   cluster.start_run();
@@ -284,31 +271,50 @@ SIMULATION_TEST(UploadTest, ANodeDoesNotExitWhileTicksOnItAreBeingCommitted) {
   check_upload_is_stored(cluster);
 }
 
-TEST(UploadKnownIssueTest, TicksThatLoseBothHoldersDuringTheUploadAreSentAgain) {
-  TestCluster cluster({6, 6, 1});
+SIMULATION_TEST(UploadTest, TicksThatLoseBothHoldersDuringTheUploadAreSentAgain) {
+  for (const bool is_in_last_window : {true, false}) {
+    TestCluster cluster({6, 6, 1});
+    cluster.start_run();
+    cluster.finish_run();
+    UploadClient client(cluster);
+    client.filter_part = [&, is_destroyed = false](UploadPart& part) mutable {
+      const auto* const batch = std::get_if<HistoryBatch>(&part);
+      if (batch == nullptr || batch->ticks.front().tick == 0 ||
+          batch->final_tick.has_value() != is_in_last_window || std::exchange(is_destroyed, true))
+        return true;
+      cluster.disable_checks();
+      for (const NodeId id : cluster.list_holders(kUploadedRun)) {
+        Server& node = cluster.get_nodes()[id];
+        if (!is_in_last_window) cluster.stop_server(node);
+        // The client reads its source from the same disks.
+        node.disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", id, kUploadedRun));
+        if (!is_in_last_window) cluster.start_server(node);
+      }
+      return true;
+    };
+    client.upload_run();
+    EXPECT_GT(client.failed_attempt_count, 0);
+    cluster.check_disks(kUploadedRun, 1);
+  }
+}
+
+SIMULATION_TEST(UploadTest, IsNotListedWhileOnlyDrainedNodesCouldStoreItsManifest) {
+  TestCluster cluster({3, 3, 1});
   cluster.start_run();
   cluster.finish_run();
-  UploadClient client(cluster);
-  client.filter_part = [&, is_destroyed = false](UploadPart& part) mutable {
-    const auto* const batch = std::get_if<HistoryBatch>(&part);
-    if (batch == nullptr || !batch->final_tick || std::exchange(is_destroyed, true)) return true;
-    for (const NodeId node : cluster.list_holders(kUploadedRun)) {
-      // The client reads its source from the same disks.
-      cluster.get_nodes()[node].disk.remove_path(fmt::format("/nodes/{}/runs/{:016x}", node, kUploadedRun));
-    }
-    cluster.disable_checks();
-    return true;
-  };
-  client.upload_run();
-  EXPECT_NONFATAL_FAILURE(
-      {
-        try {
-          cluster.check_disks(kUploadedRun, 1);
-        } catch (const Violation& violation) {
-          ADD_FAILURE() << violation.message;
-        }
-      },
-      "is on 0 hosts");
+  cluster.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+    leader.set_draining(NodeId{0}, true, callback);
+  });
+  cluster.run_until("the node is drained", [&] { return cluster.get_status().drained_nodes.size() == 1; });
+  cluster.stop_server(cluster.get_nodes()[2]);
+  cluster.run_for(5s);
+  RunOptions options;
+  options.is_uploaded = true;
+  cluster.submit_run(cluster.reference, cluster.reference.make_request(kUploadedRun, options));
+  cluster.run_for(30s);
+  EXPECT_FALSE(cluster.find_run_status(kUploadedRun).has_value());
+  cluster.start_server(cluster.get_nodes()[2]);
+  cluster.run_until_answered(kUploadedRun);
 }
 
 SIMULATION_TEST(UploadTest, CopiesAreInTwoZonesWhenTheUploadEnds) {

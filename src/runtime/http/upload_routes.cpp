@@ -3,10 +3,12 @@
 #include <mutex>
 
 #include "base/number_text.h"
+#include "protocol/common/file_cache.h"
 #include "runtime/http/admission.h"
 #include "runtime/http/api_json.h"
 #include "runtime/http/run_ownership.h"
 #include "runtime/http/run_routes.h"
+#include "runtime/replay_process.h"
 #include "storage/untrusted_history.h"
 
 namespace throng {
@@ -36,6 +38,20 @@ HistoryBatch parse_uploaded_batch(ByteSpan bytes) {
   }
 }
 
+/// Nodes step the records of a fork's parent in its world, and the model trusts their indices. This build
+/// steps no run of another model version.
+void verify_initial_state(const CoordinatorProxy& proxy, RunId run, const StateSummary& state) {
+  const RunDefinition definition = proxy.read_definition(run);
+  if (definition.model_version != kModelVersion) return;
+  const auto world = view_world(proxy.open_run_file(run, RunFile::kWorld));
+  const StateSummary expected = start_replay_process(*world, definition)->compute_tick({}).state;
+  if (state == expected) return;
+  throw InputError(
+      "the uploaded run does not belong to its world and definition: tick 0 has {} entities and digest {}, "
+      "expected {} and {}",
+      state.entity_count, format_hash(state.digest), expected.entity_count, format_hash(expected.digest));
+}
+
 }  // namespace
 
 void add_upload_routes(HttpServer& server, const CoordinatorProxy& proxy) {
@@ -63,6 +79,9 @@ void add_upload_routes(HttpServer& server, const CoordinatorProxy& proxy) {
       if (!generation) throw InputError("generation '{}' is not an integer", request.wildcards.at(1));
       const ResourcePool::Lease slot = part_slots->acquire_lease(1);
       UploadPart part = parse_part(request);
+      if (const auto* const batch = std::get_if<HistoryBatch>(&part);
+          batch != nullptr && !batch->ticks.empty() && batch->ticks.front().tick == 0)
+        verify_initial_state(proxy, run, batch->ticks.front().state);
       proxy.await_result<>([&](Coordinator& coordinator, const auto& callback) {
         coordinator.upload_part(run, Generation(*generation), std::move(part), callback);
       });

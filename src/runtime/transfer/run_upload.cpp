@@ -9,12 +9,15 @@
 #include "runtime/http/api_json.h"
 #include "runtime/process.h"
 #include "storage/run_directory.h"
+#include "world/sections.h"
 
 namespace throng {
 namespace {
 
 /// For how long an upload is attempted again after its last progress.
 constexpr auto kUploadRetryTimeout = std::chrono::seconds(60);
+/// How often the ticks that the cluster has lost are sent again.
+constexpr int kMaxUploadRepetitionCount = 10;
 constexpr auto kUploadRetryDelay = std::chrono::milliseconds(200);
 
 /// The leader counts each part that it receives, so a lost response ends the generation.
@@ -25,6 +28,9 @@ class ClusterTarget final : public TransferTarget {
         path_(fmt::format("/runs/{}/upload/{}", format_run_id(start.run), start.generation)) {}
 
   void store_frames(NodeId owner, ByteSpan frames) override {
+    // On a slow link, concurrent parts would delay the search for the leader, and each would fall below the
+    // server's minimum rate.
+    const std::lock_guard lock(mutex_);
     client_.send_request_once("PUT", fmt::format("{}/frames/{}", path_, owner), view_as_text(frames));
   }
 
@@ -35,6 +41,7 @@ class ClusterTarget final : public TransferTarget {
  private:
   ClusterClient& client_;
   const std::string path_;
+  std::mutex mutex_;
 };
 
 /// Identifies the directory, its contents and the labels. It is the low half of the run's ID, because a
@@ -63,20 +70,34 @@ RunId choose_upload_id(ClusterClient& client, const RunRequest& request, uint32_
   return std::max<RunId>(generate_run_id() >> 32, 1) << 32 | fingerprint;
 }
 
+/// The leader can compare the records with the world only for its own model version.
+void check_world_catalog(const std::filesystem::path& directory, const MappedBytes& world) {
+  const Bytes catalog = get_system_file_system().read_file(get_catalog_path(directory));
+  try {
+    if (!std::ranges::equal(WorldFile(world.bytes, nullptr).get_section_bytes(kCatalogSection), catalog))
+      throw CorruptDataError("its catalog is not {}", get_catalog_path(directory).string());
+  } catch (const CorruptDataError& error) {
+    throw InputError("{} is not the run's world file: {}", get_world_path(directory).string(), error.what());
+  }
+}
+
 /// Returns whether the run has ended. A failure of a node or of the leader ends the attempt's generation.
 bool attempt_upload(RunReader& source, ClusterClient& client, RunId run,
                     const TransferObserver& observe_progress) {
   const RunProgress progress = source.get_progress();
   const std::string path = "/runs/" + format_run_id(run);
   const RunStatus status = client.get_run_status(run);
-  if (status.committed_tick_count >= progress.committed_tick_count) {
-    if (status.state == RunState::kQueued && !progress.is_finished)
-      client.send_request("POST", path + "/cancel");
+  const bool has_all_ticks = status.committed_tick_count >= progress.committed_tick_count;
+  if (has_all_ticks && (status.state != RunState::kQueued || progress.is_finished))
     return status.state > RunState::kRunning;
-  }
   const auto answer = nlohmann::json::parse(client.send_request("POST", path + "/upload"));
   const TransferStart start{run, Generation(std::stoull(answer.at("generation").get<std::string>())),
                             answer.at("tick_count")};
+  // The start of an attempt has verified that each earlier tick has a copy.
+  if (has_all_ticks && start.tick_count >= progress.committed_tick_count) {
+    client.send_request("POST", path + "/cancel");
+    return false;
+  }
   ClusterTarget target(client, start);
   transfer_run(source, start, target, observe_progress);
   return false;
@@ -101,12 +122,21 @@ RunId upload_run(const std::filesystem::path& directory, ClusterClient& client, 
       .labels = std::move(labels)};
   request.run = choose_upload_id(client, request, compute_upload_fingerprint(directory, *source, request));
   const MappedBytes world = get_system_file_system().map_file(get_world_path(directory));
+  check_world_catalog(directory, world);
   if (const Hash128 hash = compute_file_hash(world.bytes); hash != request.definition.world_hash)
     request.world_file_hash = hash;
   client.submit_run(request, world.bytes);
 
   Clock::time_point progress_time = Clock::now();
+  Tick previous_tick_count = 0;
+  int repetition_count = 0;
   const auto record_progress = [&](Tick copied_tick_count, Tick tick_count) {
+    if (copied_tick_count <= std::exchange(previous_tick_count, copied_tick_count) &&
+        ++repetition_count > kMaxUploadRepetitionCount) {
+      throw Error(
+          "the cluster has lost both copies of ticks of {} {} times; check its nodes, and repeat the command",
+          client.get_run_url(request.run), repetition_count);
+    }
     progress_time = Clock::now();
     observe_progress(copied_tick_count, tick_count);
   };

@@ -143,6 +143,8 @@ class RunArchive {
   RunArchive* find_longest_sibling() const;
   Repairer* find_ancestor_repairer() const;
   void check_upload() const;
+  /// The generation starts at `lost_tick`, or without one after the durable ticks.
+  void start_upload_generation(Tick lost_tick, const Callback<UploadStart>& callback);
   /// As BroadcastAdmission.
   void admit_broadcast(std::function<void()> task);
   void request_member_examination();

@@ -8,22 +8,51 @@ namespace {
 constexpr Duration kUploadStoreTimeout = std::chrono::seconds(30);
 constexpr Duration kUploadCommitPollInterval = std::chrono::milliseconds(5);
 
-/// The client still has the records, so an upload fails rather than use a node that may be stopped.
+void await_upload_audit(Repairer& repairer, Scheduler& scheduler, uint64_t audit_number,
+                        const std::function<void(Tick)>& callback) {
+  if (repairer.get_audit_number() < audit_number) {
+    return scheduler.start_timer(kUploadCommitPollInterval, [&repairer, &scheduler, audit_number, callback] {
+      await_upload_audit(repairer, scheduler, audit_number, callback);
+    });
+  }
+  const std::vector<TickRange>& lost_ticks = repairer.get_audit().lost_ticks;
+  callback(lost_ticks.empty() ? kNoTick : lost_ticks.front().first_tick);
+}
+
+/// Moves the last tick of `batch`, and a layout that starts at it, to the result.
+HistoryBatch split_final_tick(HistoryBatch& batch) {
+  HistoryBatch final_batch{.ticks = {std::move(batch.ticks.back())},
+                           .final_tick = std::exchange(batch.final_tick, std::nullopt)};
+  batch.ticks.pop_back();
+  if (batch.layouts.back().first_tick == final_batch.final_tick) {
+    final_batch.layouts.push_back(std::move(batch.layouts.back()));
+    batch.layouts.pop_back();
+  }
+  return final_batch;
+}
+
+}  // namespace
+
 std::vector<PlannerNode> list_upload_nodes(const Membership& membership) {
   return membership.get_failure_domains().apply_zones(membership.list_placement_nodes(
       [&](NodeId node) { return !membership.find_member(node)->is_draining; }));
 }
 
-}  // namespace
+void find_first_lost_tick(Repairer& repairer, Scheduler& scheduler,
+                          const std::function<void(Tick)>& callback) {
+  await_upload_audit(repairer, scheduler, repairer.request_prompt_audit(), callback);
+}
 
 UploadReceiver::UploadReceiver(Environment& environment, const NodeClient& node_client, RunId run,
-                               Generation generation, Committer& committer, Repairer& repairer)
+                               Generation generation, Tick first_tick, Committer& committer,
+                               Repairer& repairer, std::function<bool()> is_cancelled)
     : node_client_(node_client),
       run_(run),
       generation_(generation),
       committer_(committer),
       repairer_(repairer),
-      audit_(run, generation, committer.get_durable_tick_count()),
+      is_cancelled_(std::move(is_cancelled)),
+      audit_(run, generation, first_tick),
       scheduler_(environment) {
   committer.begin_generation(generation);
   const std::vector<PlannerNode> nodes = list_upload_nodes(node_client.get_membership());
@@ -100,7 +129,8 @@ void UploadReceiver::store_frames(NodeId owner, const SharedBytes& frames, const
 
 void UploadReceiver::commit_batch(HistoryBatch batch, const Callback<>& callback) {
   run_step([&] {
-    if (pending_store_count_ > 0 || committer_.get_history().is_finished() || committer_.describe_wait())
+    if (pending_store_count_ > 0 || is_committing_ || committer_.get_history().is_finished() ||
+        committer_.describe_wait())
       throw UnavailableError("the run's previous records or ticks are still being stored, or it is finished");
     audit_.verify_batch(batch);
     const History& history = committer_.get_history();
@@ -126,21 +156,55 @@ void UploadReceiver::commit_batch(HistoryBatch batch, const Callback<>& callback
                              stored.interval_ticks);
     committer_.set_retention(batch.retention);
     committer_.edit_counters() = batch.counters;
-    auto layout = batch.layouts.begin();
-    for (TickSummary& summary : batch.ticks) {
-      const bool has_layout = layout != batch.layouts.end() && layout->first_tick == summary.tick;
-      committer_.add_tick(std::move(summary),
-                          has_layout ? std::optional(std::move(*layout++)) : std::nullopt);
-    }
-    if (batch.final_tick) committer_.set_final_tick(*batch.final_tick);
     is_committing_ = true;
-    await_commit(callback);
+    if (!batch.final_tick) {
+      add_ticks(std::move(batch));
+      return await_commit([this, callback] { finish_commit(callback); });
+    }
+    // A finished run takes no further frames, so the audit precedes its final tick.
+    const HistoryBatch final_batch = split_final_tick(batch);
+    add_ticks(std::move(batch));
+    await_commit([this, final_batch, callback] { commit_final_tick(final_batch, callback); });
   });
 }
 
-void UploadReceiver::await_commit(const Callback<>& callback) {
-  if (committer_.describe_wait())
-    return scheduler_.start_timer(kUploadCommitPollInterval, [this, callback] { await_commit(callback); });
+void UploadReceiver::add_ticks(HistoryBatch batch) {
+  auto layout = batch.layouts.begin();
+  for (TickSummary& summary : batch.ticks) {
+    const bool has_layout = layout != batch.layouts.end() && layout->first_tick == summary.tick;
+    committer_.add_tick(std::move(summary), has_layout ? std::optional(std::move(*layout++)) : std::nullopt);
+  }
+  if (batch.final_tick) committer_.set_final_tick(*batch.final_tick);
+}
+
+void UploadReceiver::commit_final_tick(HistoryBatch batch, const Callback<>& callback) {
+  find_first_lost_tick(repairer_, scheduler_, [this, batch = std::move(batch), callback](Tick lost_tick) {
+    try {
+      run_step([&] {
+        if (is_cancelled_()) throw UnavailableError("the run has been cancelled");
+        if (lost_tick != kNoTick) throw UnavailableError("tick {} has no reachable copy", lost_tick);
+        // The audit has omitted the final tick. A holder that has begun to leave waits for the commit.
+        for (const auto& [id, session] : sessions_) {
+          const Member* const member = node_client_.get_membership().find_member(id);
+          if (!member->is_reachable || member->session != session)
+            throw UnavailableError("node {} has failed", id);
+        }
+      });
+    } catch (const UnavailableError&) {
+      is_committing_ = false;
+      return callback(std::current_exception());
+    }
+    add_ticks(batch);
+    await_commit([this, callback] { finish_commit(callback); });
+  });
+}
+
+void UploadReceiver::await_commit(const std::function<void()>& callback) {
+  if (!committer_.describe_wait()) return callback();
+  scheduler_.start_timer(kUploadCommitPollInterval, [this, callback] { await_commit(callback); });
+}
+
+void UploadReceiver::finish_commit(const Callback<>& callback) {
   is_committing_ = false;
   // A holder may have failed between its acknowledgement and the commit, unnoticed by that failure's audit.
   repairer_.request_audit();

@@ -230,6 +230,10 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       return retry_step(&Submission::start_submission, "the fork's parent is loading");
     if (!spec.has_run_directory() && node_client.get_membership().list_placement_nodes().empty())
       return retry_step(&Submission::start_submission, "storing a run needs working nodes on two hosts");
+    if (spec.is_uploaded() && !is_listed() && list_upload_nodes(node_client.get_membership()).empty()) {
+      return retry_step(&Submission::start_submission,
+                        "an upload needs working nodes on two hosts, which are neither leaving nor draining");
+    }
     await_tombstones(environment.get_time() + kAnnouncementTimeout);
   }
 
@@ -264,8 +268,10 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
          hash = request.definition.world_hash] {
           if (is_renamed && !has_file_hash(file->bytes, hash))
             throw InputError("it does not have the definition's world_hash {}", format_hash(hash));
+          // Of another model version, only the catalog is read. The first two releases wrote no checksum.
+          if (!is_computable) return true;
           WorldFile(file->bytes, file).verify_checksum();
-          if (is_computable) validate_world(*view_world(file));
+          validate_world(*view_world(file));
           return true;
         },
         make_step([this](const TaskResult<bool>& result) {
