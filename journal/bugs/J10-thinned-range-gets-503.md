@@ -6,4 +6,5 @@
 - **Fix:** 400 if any tick is thinned, or if the first has another generation or lacks a region.
 - **Cost:** one more layout is decoded per request.
 - **Test:** `TickReplayer.RefusesARangeOfRecordsWithAThinnedTick`.
-- **Remainder:** a range whose records exceed 64 MiB still gets status 503.
+- **Remainder:** a range whose records exceed 64 MiB still gets status 503. It was left so: on that status, the `cluster download` of the last release halves its range,
+  and on status 400 it fails.

@@ -106,7 +106,7 @@ void fork_live_run(RunReader& parent, const ForkArguments& arguments) {
 
 void run_fork_command(const ForkArguments& arguments) {
   check_local_run_options(arguments.options);
-  if (!arguments.output_directory.empty()) check_output_directory(arguments.output_directory);
+  if (!arguments.output_directory.empty()) check_run_output_directory(arguments.output_directory);
   const auto parent = open_run(arguments.run);
   check_model_version(parent->get_definition());
   // Throws for a tick that is not committed, and for a parent without states.

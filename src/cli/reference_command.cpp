@@ -18,7 +18,7 @@ struct ReferenceArguments {
 };
 
 void run_reference_command(const ReferenceArguments& arguments) {
-  check_output_directory(arguments.output_directory);
+  check_run_output_directory(arguments.output_directory);
   ThreadPool pool(arguments.thread_count);
   const PreparedRun run = prepare_run(arguments.scenario, pool);
   if (!arguments.is_digests_only) {

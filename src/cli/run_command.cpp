@@ -24,7 +24,7 @@ void create_run(const RunArguments& arguments) {
   if (arguments.scenario.scenario_path.empty() || arguments.output_directory.empty()) {
     throw InputError("run needs SCENARIO and --output DIR, or --resume DIR");
   }
-  check_output_directory(arguments.output_directory);
+  check_run_output_directory(arguments.output_directory);
   ThreadPool pool(get_core_count());
   const PreparedRun run = prepare_run(arguments.scenario, pool);
   check_definition_size(run.definition, run.events_location);

@@ -137,6 +137,16 @@ class DirectoryRecordSource final : public RecordSource {
                             });
   }
 
+  /// The writer may have committed ticks since the history was read.
+  std::optional<Tick> find_stopped_tick_count() override {
+    if (!has_writer_ended || !has_writer_ended()) return std::nullopt;
+    return open_run_directory(directory_)->get_progress().committed_tick_count == 0 ? std::optional<Tick>(0)
+                                                                                    : std::nullopt;
+  }
+
+  /// Set only for a history without ticks.
+  std::function<bool()> has_writer_ended;
+
  private:
   struct Store {
     std::string node;
@@ -299,7 +309,8 @@ void store_reported_count(const StoredTickCount& reported_count, Tick tick_count
 
 }  // namespace
 
-std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory) {
+std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory,
+                                              std::function<bool()> has_writer_ended) {
   RunManifest manifest = read_run_manifest(directory);
   const bool has_finished = get_system_file_system().has_path(get_finished_marker_path(directory));
   // The history is read later, so it has all of these ticks. That of a finished run must be complete by
@@ -334,6 +345,7 @@ std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& direc
   }
   if (uses_cache) cache.write_entry(kIndexName, source->encode_index(*history, applied_batches));
   source->set_history(history);
+  if (history->get_committed_tick_count() == 0) source->has_writer_ended = std::move(has_writer_ended);
   return make_run_reader(
       std::move(manifest.definition), std::move(catalog),
       [source](const auto& use_history) { use_history(*source->get_history()); }, source,

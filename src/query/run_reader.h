@@ -128,8 +128,9 @@ std::unique_ptr<RunReader> make_run_reader(RunDefinition definition, Catalog cat
 
 /// Reads the ticks that are committed in a run's output directory at the time of the call. Throws
 /// CorruptDataError if the run has finished, and its history does not say so. It indexes a long finished run
-/// that has no index.
-std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory);
+/// that has no index. `has_writer_ended` tells whether a run without ticks will get none.
+std::unique_ptr<RunReader> open_run_directory(const std::filesystem::path& directory,
+                                              std::function<bool()> has_writer_ended = {});
 
 /// Whether the readers of the finished run in `directory` have a cache.
 bool is_cache_needed(const std::filesystem::path& directory);

@@ -145,7 +145,10 @@ bool is_run_url(const std::string& run) {
 
 std::unique_ptr<RunReader> open_run(const std::string& run) {
   if (is_run_url(run)) return std::make_unique<HttpRunReader>(parse_run_url(run));
-  return open_run_directory(run);
+  // A writer creates its lock file after the directory.
+  return open_run_directory(run, [path = get_run_lock_path(run)] {
+    return std::filesystem::exists(path) && !is_file_locked(path);
+  });
 }
 
 std::shared_ptr<const World> open_run_world(const std::string& run, const RunDefinition& definition) {

@@ -88,8 +88,23 @@ void write_run_files(const fs::path& directory, const RunManifest& manifest, con
   file_system.replace_file(get_manifest_path(directory), view_as_bytes(document.dump(2) + "\n"));
 }
 
-/// Whether `directory` has only what a killed create_run_directory of `world`, without ancestors, leaves.
-bool is_incomplete_run_directory(const fs::path& directory, const WorldFile& world) {
+/// Whether each file below the nodes' directory of `directory` is a hard link to that of `parent_directory`.
+bool has_only_linked_segments(const fs::path& directory, const fs::path& parent_directory) {
+  return !parent_directory.empty() && fs::is_directory(fs::symlink_status(get_nodes_directory(directory))) &&
+         std::ranges::all_of(
+             fs::recursive_directory_iterator(get_nodes_directory(directory)),
+             [&](const fs::directory_entry& entry) {
+               std::error_code ignored;
+               return entry.is_directory() ||
+                      (entry.hard_link_count() > 1 &&
+                       fs::equivalent(entry, parent_directory / entry.path().lexically_relative(directory),
+                                      ignored));
+             });
+}
+
+/// Whether `directory` has only what a killed create_run_directory of `world` leaves.
+bool is_incomplete_run_directory(const fs::path& directory, const WorldFile& world,
+                                 const fs::path& parent_directory) {
   const auto is_prefix = [](const fs::path& path, ByteSpan bytes) {
     return fs::is_regular_file(path) &&
            view_as_text(bytes).starts_with(view_as_text(get_system_file_system().read_file(path)));
@@ -99,11 +114,23 @@ bool is_incomplete_run_directory(const fs::path& directory, const WorldFile& wor
     const bool is_own_file =
         path == get_catalog_path(directory) || is_temporary_file(path) ||
         (path == get_world_path(directory) && is_prefix(path, world.get_bytes())) ||
-        (path.filename() == "committed" &&
-         StoredTickCount::locate_committed_count(directory).read_count().value_or(0) == 0);
+        (path == get_nodes_directory(directory) && has_only_linked_segments(directory, parent_directory)) ||
+        (path.filename() == "committed" && fs::is_directory(path) &&
+         std::ranges::all_of(fs::directory_iterator(path), [](const fs::path& file) {
+           return file.filename() == "0" && fs::is_empty(file);
+         }));
     if (!is_own_file) return false;
   }
   return true;
+}
+
+/// Removes what create_run_directory writes. The catalog is last, because it identifies the other files.
+void remove_run_files(const fs::path& directory) {
+  std::error_code ignored;
+  for (const fs::path& path :
+       {get_manifest_path(directory), get_nodes_directory(directory), directory / "committed",
+        get_world_path(directory), get_catalog_path(directory)})
+    fs::remove_all(path, ignored);
 }
 
 }  // namespace
@@ -182,6 +209,11 @@ void check_output_directory(const fs::path& directory) {
   }
 }
 
+void check_run_output_directory(const fs::path& directory) {
+  if (directory.empty() || has_run_manifest(directory) || !fs::exists(get_catalog_path(directory)))
+    check_output_directory(directory);
+}
+
 void create_run_directory(const fs::path& directory, const RunManifest& manifest, const World& world,
                           const fs::path& parent_directory) {
   create_run_directory(directory, manifest, world.get_file(), parent_directory);
@@ -189,9 +221,13 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
 
 void create_run_directory(const fs::path& directory, const RunManifest& manifest, const WorldFile& world,
                           const fs::path& parent_directory) {
-  check_output_directory(directory);
-  // The lock tells complete_run_directory that this call is alive. Its previous holder may have added files.
+  check_run_output_directory(directory);
+  // The lock tells another call that this one is alive. Its previous holder may have added files.
   const FileDescriptor lock = lock_directory(directory);
+  if (is_incomplete_run_directory(directory, world, parent_directory)) {
+    remove_abandoned_temporary_files(directory);
+    remove_run_files(directory);
+  }
   check_output_directory(directory);
   const ByteSpan catalog = world.get_section_bytes(kCatalogSection);
   FileSystem& file_system = get_system_file_system();
@@ -205,26 +241,9 @@ void create_run_directory(const fs::path& directory, const RunManifest& manifest
     write_run_files(directory, manifest, world, parent_directory);
   } catch (const std::exception&) {
     // The directory was empty, and the repeated command needs it so.
-    std::error_code ignored;
-    for (const fs::path& path :
-         {get_manifest_path(directory), get_nodes_directory(directory), directory / "committed",
-          get_world_path(directory), get_catalog_path(directory)})
-      fs::remove_all(path, ignored);
+    remove_run_files(directory);
     throw;
   }
-}
-
-void complete_run_directory(const fs::path& directory, const RunManifest& manifest, const WorldFile& world) {
-  if (fs::exists(get_catalog_path(directory))) {
-    const FileDescriptor lock = lock_directory(directory);
-    if (is_incomplete_run_directory(directory, world)) {
-      remove_abandoned_temporary_files(directory);
-      get_system_file_system().replace_file(get_catalog_path(directory),
-                                            world.get_section_bytes(kCatalogSection));
-      return write_run_files(directory, manifest, world, {});
-    }
-  }
-  create_run_directory(directory, manifest, world);
 }
 
 RunManifest read_run_manifest(const fs::path& directory) {

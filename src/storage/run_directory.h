@@ -40,7 +40,7 @@ std::string format_run_id(uint64_t run);
 uint64_t generate_run_id();
 
 /// Creates `directory` with the manifest, catalog and world file. Throws InputError unless it is absent or
-/// empty.
+/// empty, or has only the files of a call with this world that was killed.
 /// For a fork, it hard-links the segments of `parent_directory`, so that either directory may be deleted.
 void create_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
                           const World& world, const std::filesystem::path& parent_directory = {});
@@ -48,10 +48,9 @@ void create_run_directory(const std::filesystem::path& directory, const RunManif
 void create_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
                           const WorldFile& world, const std::filesystem::path& parent_directory = {});
 
-/// As create_run_directory for a run without ancestors, but it also accepts the files of a call that was
-/// killed.
-void complete_run_directory(const std::filesystem::path& directory, const RunManifest& manifest,
-                            const WorldFile& world);
+/// As check_output_directory, but it leaves a directory whose creation may have been killed to
+/// create_run_directory, which replaces such files of its own world.
+void check_run_output_directory(const std::filesystem::path& directory);
 
 bool has_run_manifest(const std::filesystem::path& directory);
 

@@ -62,22 +62,32 @@ class DirectoryTarget final : public TransferTarget {
   uint32_t batch_count_ = 0;
 };
 
-/// Creates `directory` unless it holds the run of `manifest`.
+std::string fetch_world_file(const RunUrl& url, const RunDefinition& definition) {
+  std::string world =
+      ClusterClient(url.cluster_url).send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
+  if (!has_file_hash(view_as_bytes(world), definition.world_hash))
+    throw CorruptDataError("the world file of run {} does not have the hash in its definition", url.run_id);
+  return world;
+}
+
+/// Creates `directory` unless it holds the run of `manifest`, and otherwise replaces a damaged world file.
 void prepare_directory(const std::filesystem::path& directory, const RunManifest& manifest,
                        const RunUrl& url) {
   if (has_run_manifest(directory)) {
     const RunManifest existing = read_run_manifest(directory);
     if (existing.run == manifest.run && existing.definition == manifest.definition &&
-        existing.ancestors.empty())
+        existing.ancestors.empty()) {
+      FileSystem& file_system = get_system_file_system();
+      const std::filesystem::path path = get_world_path(directory);
+      if (!file_system.has_readable_file(path, 1) ||
+          !has_file_hash(file_system.map_file(path).bytes, manifest.definition.world_hash))
+        file_system.replace_file(path, view_as_bytes(fetch_world_file(url, manifest.definition)));
       return;
+    }
   }
-  if (has_run_manifest(directory) || !std::filesystem::exists(get_catalog_path(directory)))
-    check_output_directory(directory);
-  const std::string world =
-      ClusterClient(url.cluster_url).send_request("GET", fmt::format("/runs/{}/world.bin", url.run_id));
-  if (!has_file_hash(view_as_bytes(world), manifest.definition.world_hash))
-    throw CorruptDataError("the world file of run {} does not have the hash in its definition", url.run_id);
-  complete_run_directory(directory, manifest, WorldFile(view_as_bytes(world), nullptr));
+  check_run_output_directory(directory);
+  const std::string world = fetch_world_file(url, manifest.definition);
+  create_run_directory(directory, manifest, WorldFile(view_as_bytes(world), nullptr));
 }
 
 /// As for a leader, the time distinguishes it from a generation that has left frames but no history.
@@ -90,12 +100,34 @@ Generation choose_generation(RunReader& copy, Tick tick_count) {
   return std::max(generation, Generation(copy.get_summaries(tick_count - 1, 1).at(0).generation + 1));
 }
 
-/// Copies the ticks that `directory` lacks, in a new generation.
+/// The ticks of `directory` before the first window that cannot be read. `handle_damage` is called if there
+/// is one.
+Tick count_intact_ticks(RunId run, const std::filesystem::path& directory,
+                        const std::function<void()>& handle_damage) {
+  Tick intact_tick_count = 0;
+  const auto report_damage = [&](const std::exception& error) {
+    spdlog::warn("{}; downloading again from tick {}", error.what(), intact_tick_count);
+    handle_damage();
+  };
+  try {
+    const TransferStart start{run};
+    AuditingTarget target(start);
+    transfer_run(*open_run_directory(directory), start, target,
+                 [&](Tick tick_count, Tick) { intact_tick_count = tick_count; });
+  } catch (const UnavailableError& error) {
+    report_damage(error);
+  } catch (const CorruptDataError& error) {
+    report_damage(error);
+  }
+  return intact_tick_count;
+}
+
+/// Copies the ticks from `first_tick` on, in a new generation.
 void download_remaining_ticks(RunReader& source, RunId run, const std::filesystem::path& directory,
-                              const TransferObserver& observe_progress) {
+                              Tick first_tick, const TransferObserver& observe_progress) {
   const std::unique_ptr<RunReader> copy = open_run_directory(directory);
-  const Tick tick_count = copy->get_progress().committed_tick_count;
-  const TransferStart start{run, choose_generation(*copy, tick_count), tick_count};
+  const TransferStart start{run, choose_generation(*copy, copy->get_progress().committed_tick_count),
+                            first_tick};
   DirectoryTarget target(directory, start);
   transfer_run(source, start, target, observe_progress);
 }
@@ -117,6 +149,9 @@ void download_run(const std::string& url, const std::filesystem::path& directory
                     run_url);
 
   const FileDescriptor lock = acquire_lock_file(get_run_lock_path(directory), kDownloadLockTimeout);
+  Tick intact_tick_count = count_intact_ticks(run, directory, [&] {
+    if (progress.is_finished) get_system_file_system().remove_path(get_finished_marker_path(directory));
+  });
   using Clock = std::chrono::steady_clock;
   // Empty unless the last window has failed.
   std::optional<Clock::time_point> deadline;
@@ -125,10 +160,12 @@ void download_run(const std::string& url, const std::filesystem::path& directory
     try {
       const bool is_complete =
           progress.is_finished || ClusterClient(run_url.cluster_url).get_run_status(run).is_confirmed;
-      download_remaining_ticks(*source, run, directory, [&](Tick copied_tick_count, Tick tick_count) {
-        deadline.reset();
-        observe_progress(copied_tick_count, tick_count);
-      });
+      download_remaining_ticks(*source, run, directory, intact_tick_count,
+                               [&](Tick copied_tick_count, Tick tick_count) {
+                                 intact_tick_count = copied_tick_count;
+                                 deadline.reset();
+                                 observe_progress(copied_tick_count, tick_count);
+                               });
       // Nodes that have not answered may hold further ticks of an unfinished run.
       if (!is_complete) {
         throw UnavailableError(
@@ -147,6 +184,11 @@ void download_run(const std::string& url, const std::filesystem::path& directory
       std::this_thread::sleep_until(std::min(Clock::now() + retry_delay, *deadline));
       retry_delay *= 2;
     }
+  }
+  if (intact_tick_count < open_run_directory(directory)->get_progress().committed_tick_count) {
+    throw CorruptDataError(
+        "{} is damaged after tick {}, where the cluster's run ends; `throng run --resume` recomputes it",
+        directory.string(), int64_t{intact_tick_count} - 1);
   }
   if (progress.is_finished) get_system_file_system().replace_file(get_finished_marker_path(directory), {});
 }
