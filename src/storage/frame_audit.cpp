@@ -47,8 +47,8 @@ void FrameAudit::add_frames(NodeId owner, ByteSpan frames) {
     }
     if (std::ranges::none_of(entries, &RecordHeader::is_state, &DirectoryEntry::header))
       throw CorruptDataError("a frame of tick {} has no state record", header.tick);
-    if ((record_counts_[header.tick] += entries.size()) >
-        kMaxRegionRecordCount * kMaxUploadedBatchRegionCount) {
+    record_counts_[header.tick] += entries.size();
+    if (record_counts_[header.tick] > kMaxRegionRecordCount * kMaxUploadedBatchRegionCount) {
       throw CorruptDataError("tick {} has more records than {} regions have", header.tick,
                              kMaxUploadedBatchRegionCount);
     }
