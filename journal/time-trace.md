@@ -176,3 +176,9 @@ The columns of the metro are traces of 8 s.
 
 **An open question about the model.** The baseline had 15 agents left at 16,000 s, and the last one left at 22,554 s; the capacity calculation gives 13,174 s. The variant has such a tail too. Only digests and counts were kept,
 so it is unknown whether these agents walked far or were held up.
+
+## The landed build, with late faults
+
+**Question for 64 machines.** The code above was refused, and has since lost its features and gained the fixes of recovery and of the pedestrians' routes. Where does the time of the
+whole job of 5 M go now? And what do the loss of the leader, SIGTERM to a tenth of the nodes and a partition of a third cost late in the runs, where ea1c0f74 halted for 212 s?
+One machine cannot step 5 M agents to the end in the time available, and has no tunnels or steal time.
