@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <future>
 #include <numeric>
 
@@ -257,12 +258,20 @@ bool has_stored_state(RunReader& reader, Tick tick) {
 void visit_summaries(RunReader& reader, Tick tick_count, const std::function<void(const TickSummary&)>& visit,
                      Tick start_tick) {
   constexpr Tick kPageSize = 4096;
-  for (Tick first_tick = start_tick; first_tick < tick_count; first_tick += kPageSize) {
+  constexpr size_t kMaxPendingPageCount = 3;
+  const auto read_page = [&](Tick first_tick) {
     const Tick page_size = std::min(kPageSize, tick_count - first_tick);
-    const std::vector<TickSummary> summaries = reader.get_brief_summaries(first_tick, page_size);
+    std::vector<TickSummary> summaries = reader.get_brief_summaries(first_tick, page_size);
     if (summaries.size() != page_size)
       throw UnavailableError("the history from tick {} is not available", first_tick);
-    for (const TickSummary& summary : summaries) visit(summary);
+    return summaries;
+  };
+  std::deque<std::future<std::vector<TickSummary>>> pages;
+  for (Tick first_tick = start_tick; first_tick < tick_count || !pages.empty(); pages.pop_front()) {
+    for (; first_tick < tick_count && pages.size() < kMaxPendingPageCount; first_tick += kPageSize)
+      pages.push_back(
+          std::async(pages.empty() ? std::launch::deferred : std::launch::async, read_page, first_tick));
+    for (const TickSummary& summary : pages.front().get()) visit(summary);
   }
 }
 

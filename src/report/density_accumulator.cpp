@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace throng {
 namespace {
@@ -21,6 +22,34 @@ std::span<const MeasuredCell> select_first_row(std::span<const MeasuredCell> cel
 
 }  // namespace
 
+void DensityAccumulator::insert_new_cells(std::span<const MeasuredSample> samples, Row& row) const {
+  std::vector<CellHistory> new_histories;
+  for (const RowPart& part : row.pending_parts) {
+    const MeasuredSample& sample = samples[part.sample_index];
+    auto block = row.blocks.begin();
+    for (const auto& [cell, area_m2] : part.cells) {
+      const int32_t block_index = cell.column >> kBlockBitCount;
+      while (block != row.blocks.end() && block->index < block_index) ++block;
+      if (block == row.blocks.end() || block->index != block_index)
+        block = row.blocks.insert(block, {block_index});
+      const uint64_t bit = get_column_bit(cell);
+      if ((block->occupied_mask & bit) != 0) continue;
+      block->occupied_mask |= bit;
+      new_histories.push_back(
+          {cell, sample.tick, measure_cell_area(coverage_, totals_.grid, cell, sample.is_by_surface)});
+    }
+  }
+  if (new_histories.empty()) return;
+  const auto get_column = [](const CellHistory& history) { return history.cell.column; };
+  std::ranges::sort(new_histories, {}, get_column);
+  std::vector<CellHistory> histories;
+  histories.reserve(row.histories.size() + new_histories.size());
+  std::ranges::merge(row.histories, new_histories, std::back_inserter(histories), {}, get_column, get_column);
+  row.histories = std::move(histories);
+  for (uint32_t index = 0; ColumnBlock & block : row.blocks)
+    block.first_history_index = std::exchange(index, index + std::popcount(block.occupied_mask));
+}
+
 uint64_t DensityAccumulator::add_row_cells(const MeasuredSample& sample, std::span<const MeasuredCell> cells,
                                            Row& row) const {
   const DensityGrid& grid = totals_.grid;
@@ -28,19 +57,9 @@ uint64_t DensityAccumulator::add_row_cells(const MeasuredSample& sample, std::sp
   auto block = row.blocks.begin();
   for (auto measured = cells.begin(); measured != cells.end();) {
     const DensityCell& cell = measured->cell;
-    const int32_t block_index = cell.column >> kBlockBitCount;
-    while (block != row.blocks.end() && block->index < block_index) ++block;
-    if (block == row.blocks.end() || block->index != block_index)
-      block = row.blocks.insert(block, {block_index});
-    const uint64_t bit = uint64_t{1} << (cell.column & ((1 << kBlockBitCount) - 1));
-    const int rank = std::popcount(block->occupied_mask & (bit - 1));
-    if ((block->occupied_mask & bit) == 0) {
-      block->histories.insert(
-          block->histories.begin() + rank,
-          {cell, sample.tick, measure_cell_area(coverage_, grid, cell, sample.is_by_surface)});
-      block->occupied_mask |= bit;
-    }
-    CellHistory& history = block->histories[rank];
+    while (block->index < cell.column >> kBlockBitCount) ++block;
+    const int rank = std::popcount(block->occupied_mask & (get_column_bit(cell) - 1));
+    CellHistory& history = row.histories[block->first_history_index + rank];
     const uint64_t previous_congested_count = congested_count;
     for (; measured != cells.end() && measured->cell.column == cell.column; ++measured) {
       const uint32_t count = measured->cell.count;
@@ -72,6 +91,7 @@ void DensityAccumulator::add_samples(std::span<const MeasuredSample> samples, Th
   }
   // A row stays in the processor's cache for all samples.
   pool.run_loop(rows.size(), [&](size_t index, size_t) {
+    insert_new_cells(samples, *rows[index]);
     for (RowPart& part : rows[index]->pending_parts)
       part.congested_count = add_row_cells(samples[part.sample_index], part.cells, *rows[index]);
   });
@@ -94,10 +114,11 @@ void DensityAccumulator::add_sample(Tick tick, const std::vector<DensityCell>& s
 
 DensitySummary DensityAccumulator::build_summary() const {
   DensitySummary summary = totals_;
-  for (const auto& [key, row] : rows_) {
-    for (const ColumnBlock& block : row.blocks)
-      summary.cells.insert(summary.cells.end(), block.histories.begin(), block.histories.end());
-  }
+  size_t cell_count = 0;
+  for (const auto& [key, row] : rows_) cell_count += row.histories.size();
+  summary.cells.reserve(cell_count);
+  for (const auto& [key, row] : rows_)
+    summary.cells.insert(summary.cells.end(), row.histories.begin(), row.histories.end());
   return summary;
 }
 

@@ -9,7 +9,7 @@
 namespace throng {
 
 /// Reduces samples, in the order of their ticks, to a DensitySummary. A sample costs time in proportion to
-/// its own cells, however many cells earlier samples have occupied.
+/// its own cells, and to the rows in which it occupies a cell for the first time.
 class DensityAccumulator {
  public:
   /// `coverage` must outlive it.
@@ -31,9 +31,10 @@ class DensityAccumulator {
   struct ColumnBlock {
     /// The columns, shifted right by kBlockBitCount.
     int32_t index = 0;
-    /// One bit for each of `histories`, by column.
+    /// The index in Row::histories of its first cell.
+    uint32_t first_history_index = 0;
+    /// One bit for each of its cells, by column.
     uint64_t occupied_mask = 0;
-    std::vector<CellHistory> histories;
   };
   /// The cells of one row of one sample.
   struct RowPart {
@@ -45,11 +46,19 @@ class DensityAccumulator {
   struct Row {
     /// Sorted by index.
     std::vector<ColumnBlock> blocks;
+    /// Sorted by column.
+    std::vector<CellHistory> histories;
     /// Those that add_samples has yet to add.
     std::vector<RowPart> pending_parts;
   };
 
-  /// Returns the number of persons in congested cells.
+  static uint64_t get_column_bit(const DensityCell& cell) {
+    return uint64_t{1} << (cell.column & ((1 << kBlockBitCount) - 1));
+  }
+
+  /// Gives each cell of the pending parts of `row` a history.
+  void insert_new_cells(std::span<const MeasuredSample> samples, Row& row) const;
+  /// `row` has all of `cells`. Returns the number of persons in congested cells.
   uint64_t add_row_cells(const MeasuredSample& sample, std::span<const MeasuredCell> cells, Row& row) const;
 
   const WalkableCoverage& coverage_;

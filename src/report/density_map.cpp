@@ -127,8 +127,8 @@ std::vector<LayerMap> LayerMap::make_detail_maps(std::span<const MapValue> value
   while (pixel_size_mm_ > cell_mm && maps.size() < max_count) {
     double max_magnitude = 0;
     Box2 bounds;
-    for (const auto& [cell, value] : values) {
-      if (cell.layer != layer_ || std::abs(value) <= max_magnitude) continue;
+    for (const auto& [cell, value] : select_rows(values, layer_, INT32_MIN, INT32_MAX)) {
+      if (std::abs(value) <= max_magnitude) continue;
       const Box2 candidate = make_point_box(get_cell_center(grid_, cell))
                                  .get_footprint()
                                  .get_grown(kDetailRadiusCells * cell_mm);
@@ -182,11 +182,13 @@ std::string LayerMap::trace_shapes(std::span<const Catalog::Shape* const> shapes
 std::string LayerMap::render_cells(std::span<const MapValue> values, std::span<const ColorClass> classes,
                                    std::string& legend) const {
   std::vector<std::optional<double>> pixels(static_cast<size_t>(column_count_) * row_count_);
-  for (const auto& [cell, value] : values) {
+  const int32_t top_row = origin_.y / grid_.cell_size_mm;
+  const int32_t rows_per_pixel = pixel_size_mm_ / grid_.cell_size_mm;
+  for (const auto& [cell, value] :
+       select_rows(values, layer_, top_row - row_count_ * rows_per_pixel, top_row + rows_per_pixel)) {
     const int32_t column = (cell.column * grid_.cell_size_mm - origin_.x) / pixel_size_mm_;
     const int32_t row = (origin_.y - (cell.row + 1) * grid_.cell_size_mm) / pixel_size_mm_;
-    if (cell.layer != layer_ || column < 0 || column >= column_count_ || row < 0 || row >= row_count_)
-      continue;
+    if (column < 0 || column >= column_count_ || row < 0 || row >= row_count_) continue;
     std::optional<double>& pixel = pixels[row * column_count_ + column];
     if (!pixel || std::abs(value) > std::abs(*pixel)) pixel = value;
   }

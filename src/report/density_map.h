@@ -26,7 +26,7 @@ struct MapOverlay {
   std::span<const Point3> stuck_positions;
 };
 
-/// Draws values of density cells over the floor plan of one layer.
+/// Draws values of density cells, which are sorted by cell, over the floor plan of one layer.
 class LayerMap {
  public:
   /// The map covers the plans of both catalogs. `catalog` and `grid` must outlive it.

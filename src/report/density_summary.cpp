@@ -1,5 +1,6 @@
 #include "report/density_summary.h"
 
+#include <future>
 #include <tuple>
 #include <utility>
 
@@ -10,34 +11,39 @@
 namespace throng {
 namespace {
 
-/// The threads also wait for a cluster's answers. The maximum bounds the concurrent requests to it.
-constexpr size_t kMinSampleThreadCount = 8;
-constexpr size_t kMaxSampleThreadCount = 16;
-/// A batch has about this many cells, but at least one sample for each of kMinSampleThreadCount threads.
-constexpr size_t kCellsPerBatch = 4 << 20;
+/// The threads also wait for a cluster's answers, so their count does not follow the cores.
+constexpr size_t kSampleThreadCount = 16;
+/// A batch has about this many cells, but at least kMinBatchSampleCount samples.
+constexpr size_t kCellsPerBatch = 8 << 20;
+constexpr size_t kMinBatchSampleCount = 8;
 constexpr size_t kMaxBatchSampleCount = 1024;
 
-/// Adds the samples of `reader` up to `last_tick`.
+/// Adds the samples of `reader` up to `last_tick`. It reads each batch while it adds the previous one.
 void add_samples(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick, bool is_by_layer,
                  DensityAccumulator& accumulator) {
   const DensityGrid& grid = accumulator.get_grid();
   const size_t sample_count = last_tick / grid.interval_ticks + 1;
-  ThreadPool pool(std::clamp(get_core_count(), kMinSampleThreadCount, kMaxSampleThreadCount));
-  size_t batch_size = kMinSampleThreadCount;
+  ThreadPool read_pool(kSampleThreadCount);
+  ThreadPool add_pool(std::min(get_core_count(), kSampleThreadCount));
+  std::future<void> addition;
+  size_t batch_size = kMinBatchSampleCount;
   for (size_t first_sample = 0; first_sample < sample_count;) {
     std::vector<MeasuredSample> samples(std::min(batch_size, sample_count - first_sample));
-    pool.run_loop(samples.size(), [&](size_t index, size_t) {
+    read_pool.run_loop(samples.size(), [&](size_t index, size_t) {
       const auto tick = static_cast<Tick>((first_sample + index) * grid.interval_ticks);
       std::vector<DensityCell> cells = reader.read_density(tick);
       if (is_by_layer) cells = remove_surface_cells(std::move(cells));
       samples[index] = measure_sample(coverage, grid, tick, cells);
     });
-    accumulator.add_samples(samples, pool);
     first_sample += samples.size();
     // The batches grow gradually, since the first samples may be much emptier than the next.
-    batch_size = std::clamp(kCellsPerBatch / (samples.back().cells.size() + 1), kMinSampleThreadCount,
+    batch_size = std::clamp(kCellsPerBatch / (samples.back().cells.size() + 1), kMinBatchSampleCount,
                             std::min(2 * batch_size, kMaxBatchSampleCount));
+    if (addition.valid()) addition.get();
+    addition = std::async(std::launch::async,
+                          [&, batch = std::move(samples)] { accumulator.add_samples(batch, add_pool); });
   }
+  addition.get();
 }
 
 }  // namespace
@@ -47,15 +53,24 @@ const CellHistory& DensitySummary::get_history(const DensityCell& cell) const {
                                    [](const CellHistory& history) { return get_cell_key(history.cell); });
 }
 
-std::vector<MapValue> add_values(const std::vector<MapValue>& a, std::vector<MapValue> b, double factor) {
-  for (MapValue& entry : b) entry.value *= factor;
-  std::vector<MapValue> merged;
-  const auto get_value_key = [](const MapValue& entry) { return get_cell_key(entry.cell); };
-  std::ranges::merge(a, b, std::back_inserter(merged), {}, get_value_key, get_value_key);
+std::span<const MapValue> select_rows(std::span<const MapValue> values, uint32_t layer, int32_t first_row,
+                                      int32_t last_row) {
+  const auto get_row = [](const MapValue& entry) { return std::pair(entry.cell.layer, entry.cell.row); };
+  const auto first = std::ranges::lower_bound(values, std::pair(layer, first_row), {}, get_row);
+  return {first, std::ranges::upper_bound(first, values.end(), std::pair(layer, last_row), {}, get_row)};
+}
+
+std::vector<MapValue> add_values(const std::vector<MapValue>& a, const std::vector<MapValue>& b,
+                                 double factor) {
   std::vector<MapValue> sums;
-  for (const MapValue& entry : merged) {
-    if (sums.empty() || get_value_key(sums.back()) != get_value_key(entry)) sums.push_back({entry.cell});
-    sums.back().value += entry.value;
+  sums.reserve(a.size() + b.size());
+  for (auto next_a = a.begin(), next_b = b.begin(); next_a != a.end() || next_b != b.end();) {
+    const bool is_a_first =
+        next_b == b.end() || (next_a != a.end() && get_cell_key(next_a->cell) <= get_cell_key(next_b->cell));
+    const MapValue& entry = is_a_first ? *next_a++ : *next_b++;
+    if (sums.empty() || get_cell_key(sums.back().cell) != get_cell_key(entry.cell))
+      sums.push_back({entry.cell});
+    sums.back().value += is_a_first ? entry.value : entry.value * factor;
   }
   return sums;
 }

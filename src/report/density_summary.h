@@ -60,13 +60,19 @@ struct MapValue {
 template <typename Projection>
 std::vector<MapValue> collect_values(const DensitySummary& density, const Projection& get_value) {
   std::vector<MapValue> values;
+  values.reserve(density.cells.size());
   for (const CellHistory& history : density.cells)
     values.push_back({history.cell, static_cast<double>(std::invoke(get_value, history))});
   return values;
 }
 
+/// Those of `values`, which are sorted by cell, in the rows from `first_row` to `last_row` of `layer`.
+std::span<const MapValue> select_rows(std::span<const MapValue> values, uint32_t layer, int32_t first_row,
+                                      int32_t last_row);
+
 /// a + `factor` * b for each cell of either; both are sorted by cell.
-std::vector<MapValue> add_values(const std::vector<MapValue>& a, std::vector<MapValue> b, double factor);
+std::vector<MapValue> add_values(const std::vector<MapValue>& a, const std::vector<MapValue>& b,
+                                 double factor);
 
 /// The change of each cell's CellHistory::crowded_person_ticks from `baseline` to `variant`.
 std::vector<MapValue> subtract_crowding(const DensitySummary& variant, const DensitySummary& baseline);

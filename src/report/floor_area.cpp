@@ -1,10 +1,13 @@
 #include "report/floor_area.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cmath>
 #include <numbers>
+#include <numeric>
 
 #include "spatial/box_tree.h"
+#include "spatial/hilbert_curve.h"
 
 namespace throng {
 namespace {
@@ -12,6 +15,10 @@ namespace {
 /// The offsets of a cell's reference point from its south-west corner. No edge passes through such a point.
 constexpr double kOffsetXMm = 0.5;
 constexpr double kOffsetYMm = std::numbers::inv_pi;
+
+/// Few edges cross a cell, and a report measures millions of cells.
+template <typename T>
+using CellVector = boost::container::small_vector<T, 32>;
 
 double interpolate_x(Point2 from, Point2 to, double y) {
   return from.x + (y - from.y) * (to.x - from.x) / (to.y - from.y);
@@ -25,7 +32,7 @@ double interpolate_y(Point2 from, Point2 to, double x) {
 /// ends or leaves the box are each measured along their middle.
 double measure_covered_area(const Box2& box, std::span<const std::pair<Point2, Point2>> edges,
                             int32_t min_slab_count) {
-  std::vector<int32_t> borders;
+  CellVector<int32_t> borders;
   for (int32_t index = 0; index <= min_slab_count; ++index)
     borders.push_back(box.min.y + (box.max.y - box.min.y) * index / min_slab_count);
   for (const auto& [from, to] : edges) {
@@ -34,10 +41,12 @@ double measure_covered_area(const Box2& box, std::span<const std::pair<Point2, P
       if ((from.x < x) != (to.x < x)) borders.push_back(static_cast<int32_t>(interpolate_y(from, to, x)));
     }
   }
-  std::erase_if(borders, [&](int32_t y) { return y < box.min.y || y > box.max.y; });
+  borders.erase(
+      std::ranges::remove_if(borders, [&](int32_t y) { return y < box.min.y || y > box.max.y; }).begin(),
+      borders.end());
   std::ranges::sort(borders);
   double area = 0;
-  std::vector<std::pair<double, int32_t>> crossings;
+  CellVector<std::pair<double, int32_t>> crossings;
   for (size_t slab = 1; slab < borders.size(); ++slab) {
     const int32_t height = borders[slab] - borders[slab - 1];
     if (height == 0) continue;
@@ -74,7 +83,7 @@ FloorArea::FloorArea(const Catalog& catalog, const DensityGrid& grid)
       }
     }
   }
-  std::ranges::stable_sort(edges_, {}, &Edge::layer);
+  sort_edges();
   std::vector<Box2> boxes;
   const auto find_next_row = [&](int32_t y) {
     return static_cast<int32_t>(std::ceil((y + kOffsetYMm) / cell_size_mm_));
@@ -93,6 +102,21 @@ FloorArea::FloorArea(const Catalog& catalog, const DensityGrid& grid)
     row_crossings_[index].winding_number += row_crossings_[index - 1].winding_number;
 }
 
+void FloorArea::sort_edges() {
+  constexpr uint32_t kSignBit = 1U << 31;
+  std::vector<std::tuple<uint32_t, uint64_t, size_t>> keys;
+  for (const auto& [layer, from, to] : edges_) {
+    keys.emplace_back(layer,
+                      compute_hilbert_index(std::midpoint(from.x, to.x) ^ kSignBit,
+                                            std::midpoint(from.y, to.y) ^ kSignBit, 32),
+                      keys.size());
+  }
+  std::ranges::sort(keys);
+  std::vector<Edge> edges;
+  for (const auto& key : keys) edges.push_back(edges_[std::get<2>(key)]);
+  edges_ = std::move(edges);
+}
+
 int32_t FloorArea::find_winding_number(const DensityCell& cell) const {
   const auto next = std::ranges::lower_bound(
       row_crossings_, RowCrossing{cell.layer, cell.row, cell.column * cell_size_mm_ - kOffsetXMm, 0});
@@ -103,7 +127,7 @@ double FloorArea::measure_fraction(const DensityCell& cell,
                                    std::span<const std::vector<Point3>> rings) const {
   const Point2 corner{cell.column * cell_size_mm_, cell.row * cell_size_mm_};
   const Box2 box{corner, {corner.x + cell_size_mm_, corner.y + cell_size_mm_}};
-  std::vector<std::pair<Point2, Point2>> edges;
+  CellVector<std::pair<Point2, Point2>> edges;
   // Edges on the west border stand for all those further west.
   const auto add_border_edge = [&](int32_t y, bool is_entering) {
     const Point2 south{corner.x, y};
@@ -134,7 +158,8 @@ double FloorArea::measure_fraction(const DensityCell& cell,
   }
   // Only the slabs in which two outlines intersect are inexact.
   constexpr int32_t kIntersectingSlabCount = 8;
-  return measure_covered_area(box, edges, rings.empty() && !has_shared_layer_ ? 1 : kIntersectingSlabCount) /
+  return measure_covered_area(box, {edges.data(), edges.size()},
+                              rings.empty() && !has_shared_layer_ ? 1 : kIntersectingSlabCount) /
          cell_size_mm_ / cell_size_mm_;
 }
 

@@ -34,6 +34,8 @@ class FloorArea {
     auto operator<=>(const RowCrossing&) const = default;
   };
 
+  /// By layer, and then along a curve, which keeps the boxes of the tree small.
+  void sort_edges();
   /// Just outside the south-west corner of `cell`.
   int32_t find_winding_number(const DensityCell& cell) const;
 

@@ -1,6 +1,7 @@
 #include "report/hot_spots.h"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/units.h"
 #include "spatial/plane_geometry.h"
@@ -38,19 +39,31 @@ double measure_distance(const Catalog::Shape& shape, const Point3& position) {
 
 }  // namespace
 
-std::vector<HotSpot> find_hot_spots(std::vector<MapValue> values, size_t max_count) {
+std::vector<HotSpot> find_hot_spots(const std::vector<MapValue>& values, size_t max_count) {
   std::vector<HotSpot> spots;
-  while (!values.empty() && spots.size() < max_count) {
-    const MapValue peak = std::ranges::max(values, {}, &MapValue::value);
-    if (peak.value <= 0) break;
-    HotSpot& spot = spots.emplace_back(HotSpot{peak.cell});
-    std::erase_if(values, [&](const MapValue& other) {
-      const bool is_near = other.cell.layer == peak.cell.layer &&
-                           std::abs(other.cell.row - peak.cell.row) <= kHotSpotRadius &&
-                           std::abs(other.cell.column - peak.cell.column) <= kHotSpotRadius;
-      if (is_near) spot.value_sum += other.value;
-      return is_near;
-    });
+  // Each spot removes a bounded number of cells, so only that many of the largest can become one.
+  constexpr size_t kSpotSide = 2 * kHotSpotRadius + 1;
+  std::vector<const MapValue*> peaks(std::min(values.size(), max_count * kSpotSide * kSpotSide));
+  std::ranges::partial_sort_copy(values | std::views::transform([](const MapValue& value) { return &value; }),
+                                 peaks, [](const MapValue* a, const MapValue* b) {
+                                   return a->value > b->value || (a->value == b->value && a < b);
+                                 });
+  const auto is_near = [](const DensityCell& a, const DensityCell& b) {
+    return a.layer == b.layer && std::abs(a.row - b.row) <= kHotSpotRadius &&
+           std::abs(a.column - b.column) <= kHotSpotRadius;
+  };
+  const auto is_taken = [&](const DensityCell& cell) {
+    return std::ranges::any_of(spots, [&](const HotSpot& spot) { return is_near(spot.cell, cell); });
+  };
+  for (const MapValue* const peak : peaks) {
+    if (peak->value <= 0 || spots.size() == max_count) break;
+    const DensityCell& center = peak->cell;
+    if (is_taken(center)) continue;
+    HotSpot spot{center};
+    for (const auto& [cell, value] :
+         select_rows(values, center.layer, center.row - kHotSpotRadius, center.row + kHotSpotRadius))
+      spot.value_sum += is_near(cell, center) && !is_taken(cell) ? value : 0;
+    spots.push_back(spot);
   }
   return spots;
 }
@@ -92,7 +105,7 @@ std::string describe_location(const Json& location) {
 std::vector<HotSpot> find_worsened_locations(std::vector<MapValue> changes) {
   // The queue that a closure removes must not cancel the one that it causes nearby.
   std::erase_if(changes, [](const MapValue& change) { return change.value <= 0; });
-  std::vector<HotSpot> spots = find_hot_spots(std::move(changes), kCandidateCount);
+  std::vector<HotSpot> spots = find_hot_spots(changes, kCandidateCount);
   std::erase_if(spots, [](const HotSpot& spot) { return spot.value_sum < kTicksPerSecond; });
   std::ranges::stable_sort(spots, std::greater(), &HotSpot::value_sum);
   spots.resize(std::min(spots.size(), kWorsenedLocationCount));

@@ -16,8 +16,9 @@ struct HotSpot {
   double value_sum = 0;
 };
 
-/// Up to `max_count` separate locations around the largest positive `values`, the largest first.
-std::vector<HotSpot> find_hot_spots(std::vector<MapValue> values, size_t max_count);
+/// Up to `max_count` separate locations around the largest positive `values`, which are sorted by cell; the
+/// largest first.
+std::vector<HotSpot> find_hot_spots(const std::vector<MapValue>& values, size_t max_count);
 
 Point3 get_cell_center(const DensityGrid& grid, const DensityCell& cell);
 

@@ -168,7 +168,7 @@ void PairedStudy::add_result(size_t run, const EvacuationReport& report, const D
   std::erase_if(crowding, [](const MapValue& entry) { return entry.value == 0; });
   const std::lock_guard lock(totals_mutex_);
   CaseTotals& totals = totals_[run % plan_.cases.size()];
-  totals.crowding = add_values(totals.crowding, std::move(crowding), 1);
+  totals.crowding = add_values(totals.crowding, crowding, 1);
   auto total = totals.passage_counts.begin();
   for (const std::vector<EventSeries>* passages : {&report.exits, &report.doors}) {
     for (const EventSeries& passage : *passages) *total++ += static_cast<double>(passage.get_count());

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <future>
 #include <numeric>
 
 #include "base/units.h"
@@ -159,7 +160,7 @@ std::vector<MapValue> combine_changes(std::vector<MapValue> peak_changes,
   };
   normalize_values(peak_changes, kDifferenceClasses);
   normalize_values(crowding_changes, kCrowdingChangeClasses);
-  return add_values(peak_changes, std::move(crowding_changes), 1);
+  return add_values(peak_changes, crowding_changes, 1);
 }
 
 std::string render_density_change(const RunComparison& comparison) {
@@ -169,10 +170,12 @@ std::string render_density_change(const RunComparison& comparison) {
   if (!have_comparable_densities(a, b))
     return render_paragraph(
         "The runs have different levels, origins or cell sizes, so their densities cannot be subtracted.");
+  auto future_changes =
+      std::async(std::launch::async, [&] { return subtract_crowding(*b.density, *a.density); });
   const std::vector<MapValue> peaks_a = collect_values(*a.density, &CellHistory::get_peak_density);
   const std::vector<MapValue> peaks_b = collect_values(*b.density, &CellHistory::get_peak_density);
   const std::vector<MapValue> differences = add_values(peaks_b, peaks_a, -1);
-  std::vector<MapValue> crowding_changes = subtract_crowding(*b.density, *a.density);
+  std::vector<MapValue> crowding_changes = future_changes.get();
   for (MapValue& change : crowding_changes) change.value /= kTicksPerSecond;
   return render_layers(a, b, combine_changes(differences, crowding_changes), [&](const LayerMap& map) {
     return map.render_values("A: worst level of service (1/m²)", peaks_a, kServiceClasses,

@@ -23,6 +23,7 @@ constexpr std::array<Resolution, 4> kResolutions = {
 
 constexpr size_t kMinRadixSortSize = 512;
 constexpr int kMaxDigitBitCount = 13;
+constexpr ptrdiff_t kRunPrefetchDistance = 8;
 constexpr size_t kMaxColumnSize = 1 << 28;
 
 int32_t divide_rounding_down(int32_t value, int32_t divisor) {
@@ -113,6 +114,41 @@ void sort_density_cells(std::vector<DensityCell>& cells) {
   cells.insert(cells.end(), sorted_flagged_cells.begin(), sorted_flagged_cells.end());
 }
 
+bool is_same_row(const DensityCell& a, const DensityCell& b) {
+  return a.row == b.row && a.layer == b.layer;
+}
+
+/// As sort_density_cells. The cells of each region's record are sorted already, so it sorts whole runs of
+/// ascending columns, and single cells only in the rows whose runs overlap.
+void sort_column_runs(std::vector<DensityCell>& cells) {
+  // The first cell of each run, with the run's index as its count.
+  std::vector<DensityCell> runs;
+  std::vector<size_t> offsets;
+  for (size_t index = 0; index < cells.size(); ++index) {
+    const DensityCell& cell = cells[index];
+    if (index > 0 && is_same_row(cell, cells[index - 1]) && cell.column > cells[index - 1].column) continue;
+    runs.push_back({cell.layer, cell.row, cell.column, static_cast<uint32_t>(runs.size())});
+    offsets.push_back(index);
+  }
+  offsets.push_back(cells.size());
+  sort_density_cells(runs);
+  std::vector<DensityCell> sorted;
+  sorted.reserve(cells.size());
+  for (auto run = runs.begin(); run != runs.end();) {
+    const size_t row_offset = sorted.size();
+    bool has_overlap = false;
+    for (const DensityCell& first = *run; run != runs.end() && is_same_row(*run, first); ++run) {
+      // Consecutive runs are of different records.
+      if (runs.end() - run > kRunPrefetchDistance)
+        __builtin_prefetch(&cells[offsets[run[kRunPrefetchDistance].count]]);
+      has_overlap |= sorted.size() > row_offset && run->column < sorted.back().column;
+      sorted.insert(sorted.end(), cells.data() + offsets[run->count], cells.data() + offsets[run->count + 1]);
+    }
+    if (has_overlap) std::ranges::sort(std::span(sorted).subspan(row_offset), {}, &DensityCell::column);
+  }
+  cells = std::move(sorted);
+}
+
 }  // namespace
 
 uint32_t DensityGrid::find_layer(int32_t elevation_mm) const {
@@ -199,7 +235,7 @@ void decode_density(ByteSpan payload, std::vector<DensityCell>& cells) {
 }
 
 void merge_density_cells(std::vector<DensityCell>& cells) {
-  sort_density_cells(cells);
+  sort_column_runs(cells);
   size_t size = 0;
   for (const DensityCell& cell : cells) {
     if (size > 0 && get_cell_key(cells[size - 1]) == get_cell_key(cell)) {

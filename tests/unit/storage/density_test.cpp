@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+#include <random>
+
 namespace throng {
 namespace {
 
@@ -48,6 +51,28 @@ TEST(Density, SurfaceCellsAreUsedOnlyIfEveryRecordHasThem) {
   decode_density(encode_density(grid, {}, entities), cells);
   merge_density_cells(cells);
   EXPECT_FALSE(has_surface_cells(cells));
+}
+
+TEST(Density, MergesRecordsWhoseRowsOverlapInAnyWay) {
+  std::mt19937 random(1);
+  for (const int32_t width : {3, 40, 4000}) {
+    std::map<std::tuple<uint32_t, int32_t, int32_t>, uint32_t> counts;
+    std::vector<DensityCell> cells;
+    for (int run = 0; run < 2000; ++run) {
+      DensityCell cell{random() % 2 == 0 ? 0 : kConnectorLayerFlag, static_cast<int32_t>(random() % 30) - 15,
+                       static_cast<int32_t>(random() % width) - width / 2};
+      for (size_t index = random() % 6; index > 0;
+           --index, cell.column += static_cast<int32_t>(random() % 3)) {
+        counts[get_cell_key(cell)] += cell.count = 1 + random() % 9;
+        cells.push_back(cell);
+      }
+    }
+    std::vector<DensityCell> expected;
+    for (const auto& [key, count] : counts)
+      expected.push_back({std::get<0>(key), std::get<1>(key), std::get<2>(key), count});
+    merge_density_cells(cells);
+    EXPECT_EQ(cells, expected) << width;
+  }
 }
 
 TEST(Density, CountsEachCellOfALargeAreaOnce) {
