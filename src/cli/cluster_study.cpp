@@ -154,9 +154,10 @@ class ClusterStudy {
     const std::unique_ptr<RunReader> reader = open_run(client_.get_run_url(run.request.run));
     const EvacuationReport report = build_evacuation_report(*reader);
     if (!report.is_finished) throw UnavailableError("the leader has not loaded the end of a finished run");
-    study_.add_result(index, report,
-                      summarize_density(*reader, study_.get_coverage(), report.last_tick,
-                                        study_.get_grid().interval_ticks));
+    study_.add_result(
+        index, report,
+        summarize_density(*reader, study_.get_coverage(), report.last_tick, study_.get_grid().interval_ticks),
+        [&] { return reader->read_entities(report.last_tick, kEverywhere); });
     run.committed_tick_count = report.last_tick + 1;
     run.stage = Stage::kRead;
   }

@@ -1,6 +1,7 @@
 #include "report/density_summary.h"
 
 #include <future>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -93,6 +94,34 @@ DensitySummary summarize_density(RunReader& reader, const WalkableCoverage& cove
                           summary = accumulator.build_summary();
                         });
   return summary;
+}
+
+std::vector<CellHistory> select_remaining_crowds(const DensitySummary& density,
+                                                 std::span<const Point3> positions) {
+  std::set<std::pair<int32_t, int32_t>> occupied_cells;
+  for (const Point3& position : positions) {
+    const DensityCell cell = density.grid.find_cell(0, position);
+    occupied_cells.emplace(cell.row, cell.column);
+  }
+  std::vector<CellHistory> crowds = density.last_crowded_cells;
+  std::erase_if(crowds, [&](const CellHistory& crowd) {
+    return !occupied_cells.contains({crowd.cell.row, crowd.cell.column});
+  });
+  return crowds;
+}
+
+void add_remaining_crowds(DensitySummary& density, std::span<const CellHistory> crowds, Tick sample_count) {
+  uint64_t congested_count = 0;
+  for (const CellHistory& crowd : crowds) {
+    CellHistory& history = density.cells[&density.get_history(crowd.cell) - density.cells.data()];
+    history.congested_ticks += sample_count * crowd.congested_ticks;
+    history.crowded_person_ticks += sample_count * crowd.crowded_person_ticks;
+    history.count_sum += sample_count * crowd.count_sum;
+    congested_count += crowd.congested_ticks > 0 ? crowd.count_sum : 0;
+  }
+  const Tick added_ticks = sample_count * density.grid.interval_ticks;
+  density.congested_ticks += congested_count > 0 ? added_ticks : 0;
+  density.congested_person_ticks += congested_count * added_ticks;
 }
 
 bool is_stored_by_layer(RunReader& reader, Tick last_tick) {

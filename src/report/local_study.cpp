@@ -23,7 +23,8 @@ void compute_run(PairedStudy& study, size_t run, size_t thread_count) {
   ThreadPool pool(thread_count);
   EvacuationReport report(study.get_catalog());
   DensityAccumulator density(study.get_coverage(), study.get_grid());
-  for (ReferenceSimulation simulation(model, pool);; simulation.advance_tick()) {
+  ReferenceSimulation simulation(model, pool);
+  for (;; simulation.advance_tick()) {
     report.add_summary(simulation.get_summary());
     if (study.get_grid().is_sampled(report.last_tick))
       density.add_sample(report.last_tick,
@@ -32,7 +33,7 @@ void compute_run(PairedStudy& study, size_t run, size_t thread_count) {
     if (simulation.is_finished()) break;
   }
   report.is_finished = true;
-  study.add_result(run, report, density.build_summary());
+  study.add_result(run, report, density.build_summary(), [&] { return simulation.collect_entities(); });
 }
 
 }  // namespace

@@ -148,7 +148,8 @@ PairedStudy::MeasureValues PairedStudy::measure_removals(const EventSeries& remo
           remaining_count};
 }
 
-void PairedStudy::add_result(size_t run, const EvacuationReport& report, const DensitySummary& density) {
+void PairedStudy::add_result(size_t run, const EvacuationReport& report, const DensitySummary& density,
+                             const std::function<std::vector<Entity>()>& read_last_entities) {
   const RunDefinition definition = make_definition(run);
   auto& [row, values] = results_[run];
   for (size_t cohort = 0; cohort < report.cohorts.size(); ++cohort)
@@ -166,9 +167,21 @@ void PairedStudy::add_result(size_t run, const EvacuationReport& report, const D
 
   std::vector<MapValue> crowding = collect_values(density, &CellHistory::crowded_person_ticks);
   std::erase_if(crowding, [](const MapValue& entry) { return entry.value == 0; });
+  std::vector<Point3> positions;
+  if (report.remaining_count > 0 && !is_cut_off(report, definition) && !density.last_crowded_cells.empty()) {
+    for (const Entity& entity : read_last_entities()) {
+      if (entity.is_agent()) positions.push_back(entity.position);
+    }
+  }
+  const std::vector<MapValue> remaining_crowding = collect_values(
+      {.cells = select_remaining_crowds(density, positions)}, &CellHistory::crowded_person_ticks);
+  const Tick last_sample_index = report.last_tick / grid_.interval_ticks;
+  crowding = add_values(crowding, remaining_crowding, -1.0 * last_sample_index);
   const std::lock_guard lock(totals_mutex_);
   CaseTotals& totals = totals_[run % plan_.cases.size()];
   totals.crowding = add_values(totals.crowding, crowding, 1);
+  totals.remaining_crowding = add_values(totals.remaining_crowding, remaining_crowding, 1);
+  totals.last_sample_index = std::max(totals.last_sample_index, last_sample_index);
   auto total = totals.passage_counts.begin();
   for (const std::vector<EventSeries>* passages : {&report.exits, &report.doors}) {
     for (const EventSeries& passage : *passages) *total++ += static_cast<double>(passage.get_count());
@@ -251,7 +264,11 @@ void PairedStudy::add_effects(size_t case_index, Json& variant) const {
          {"added_count", round_value(get_added_count(passage))}});
   }
 
-  std::vector<MapValue> changes = add_values(totals.crowding, totals_[0].crowding, -1);
+  const CaseTotals& baseline = totals_[0];
+  std::vector<MapValue> changes =
+      add_values(add_values(totals.crowding, baseline.crowding, -1),
+                 add_values(totals.remaining_crowding, baseline.remaining_crowding, -1),
+                 std::max(totals.last_sample_index, baseline.last_sample_index));
   for (MapValue& change : changes) change.value /= seed_count;
   variant["worsened_locations"] = Json::array();
   for (const HotSpot& spot : find_worsened_locations(std::move(changes)))

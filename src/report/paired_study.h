@@ -40,7 +40,9 @@ class PairedStudy {
   RunDefinition make_definition(size_t run) const;
 
   /// These are thread-safe. `report` is of a finished run, and `density` is on get_grid.
-  void add_result(size_t run, const EvacuationReport& report, const DensitySummary& density);
+  /// `read_last_entities` is called only if a crowd may remain at the run's end.
+  void add_result(size_t run, const EvacuationReport& report, const DensitySummary& density,
+                  const std::function<std::vector<Entity>()>& read_last_entities);
   void add_computed_ticks(uint64_t tick_count) { computed_tick_count_ += tick_count; }
   size_t get_finished_run_count() const { return finished_run_count_; }
   uint64_t get_computed_tick_count() const { return computed_tick_count_; }
@@ -62,8 +64,13 @@ class PairedStudy {
   struct CaseTotals {
     /// Of the exits, and then the doors.
     std::vector<double> passage_counts;
-    /// CellHistory::crowded_person_ticks.
+    /// CellHistory::crowded_person_ticks up to the sample of index N is `crowding` + N *
+    /// `remaining_crowding`, for any N from `last_sample_index` on: a crowd that remains at the end of a run
+    /// stays.
     std::vector<MapValue> crowding;
+    std::vector<MapValue> remaining_crowding;
+    /// The greatest of the runs.
+    Tick last_sample_index = 0;
   };
 
   static MeasureValues measure_removals(const EventSeries& removals, uint64_t agent_count,

@@ -39,10 +39,15 @@ Json add_peak(Json location, const DensitySummary& density, const HotSpot& spot)
   return location;
 }
 
-void analyze_density(RunReader& reader, Tick min_interval_ticks, bool is_by_layer, RunAnalysis& analysis) {
+void analyze_density(RunReader& reader, Tick min_interval_ticks, bool is_by_layer, Tick compared_tick,
+                     RunAnalysis& analysis) {
   const WalkableCoverage coverage(analysis.catalog, choose_density_grid(analysis.catalog));
-  const DensitySummary& density = analysis.density.emplace(
-      summarize_density(reader, coverage, analysis.evacuation.last_tick, min_interval_ticks, is_by_layer));
+  const Tick last_tick = analysis.evacuation.last_tick;
+  DensitySummary& density = analysis.density.emplace(
+      summarize_density(reader, coverage, last_tick, min_interval_ticks, is_by_layer));
+  const Tick interval_ticks = density.grid.interval_ticks;
+  add_remaining_crowds(density, select_remaining_crowds(density, analysis.stuck_positions),
+                       std::max(compared_tick, last_tick) / interval_ticks - last_tick / interval_ticks);
   analysis.hot_spots = find_hot_spots(collect_values(density, &CellHistory::get_peak_density), kHotSpotCount);
   Json hot_spots = Json::array();
   for (const HotSpot& spot : analysis.hot_spots)
@@ -110,12 +115,12 @@ Json locate_difference(RunReader& run_a, RunReader& run_b, Tick tick) {
 }  // namespace
 
 RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks,
-                        bool is_density_by_layer) {
+                        bool is_density_by_layer, Tick compared_tick) {
   RunAnalysis analysis{reader.get_catalog(), reader.get_definition(), std::move(evacuation)};
   analysis.document = convert_report_to_json(analysis.evacuation, analysis.catalog, analysis.definition);
   if (!has_stored_state(reader, 0)) return analysis;
-  analyze_density(reader, min_density_interval_ticks, is_density_by_layer, analysis);
   locate_stuck_agents(reader, analysis);
+  analyze_density(reader, min_density_interval_ticks, is_density_by_layer, compared_tick, analysis);
   return analysis;
 }
 
@@ -141,7 +146,7 @@ RunComparison compare_runs(const std::array<RunReader*, 2>& readers,
     return analyze_run(
         *readers[side],
         is_longer ? build_evacuation_report(*readers[side], last_tick) : std::move(reports[side]),
-        density_interval_ticks, is_density_by_layer);
+        density_interval_ticks, is_density_by_layer, last_tick);
   };
   std::future<RunAnalysis> future_b = std::async(std::launch::async, analyze_side, 1);
   RunComparison comparison{descriptions, {analyze_side(0), future_b.get()}};

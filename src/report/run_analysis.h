@@ -24,9 +24,10 @@ struct RunAnalysis {
 };
 
 /// Of the ticks that `evacuation` covers. `min_density_interval_ticks` is zero, or the density interval of
-/// a run that this one is compared with.
+/// a run that this one is compared with. Up to `compared_tick`, the last tick of that run, the densities
+/// count the stuck agents where this run has left them.
 RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min_density_interval_ticks = 0,
-                        bool is_density_by_layer = false);
+                        bool is_density_by_layer = false, Tick compared_tick = 0);
 
 /// Everything that `compare` shows. Each array has A, then B.
 struct RunComparison {

@@ -160,6 +160,11 @@ uint32_t DensityGrid::find_layer(int32_t elevation_mm) const {
   return layer - layer_elevations_mm.begin();
 }
 
+DensityCell DensityGrid::find_cell(uint32_t layer, const Point3& position) const {
+  return {layer, divide_rounding_down(position.y, cell_size_mm),
+          divide_rounding_down(position.x, cell_size_mm)};
+}
+
 DensityGrid choose_density_grid(const Catalog& catalog) {
   const Resolution& resolution =
       *std::ranges::lower_bound(kResolutions, catalog.count_agents(), {}, &Resolution::max_agent_count);
@@ -178,8 +183,7 @@ std::vector<DensityCell> count_density(const DensityGrid& grid, const Mesh& mesh
   constexpr uint32_t kCacheSide = 32;
   std::array<uint32_t, kCacheSide * kCacheSide> cache{};
   const auto add_pedestrian = [&](uint32_t layer, const Point3& position) {
-    const DensityCell cell{layer, divide_rounding_down(position.y, grid.cell_size_mm),
-                           divide_rounding_down(position.x, grid.cell_size_mm)};
+    const DensityCell cell = grid.find_cell(layer, position);
     uint32_t& index = cache[((cell.row + 11 * cell.layer) * kCacheSide + cell.column) % cache.size()];
     if (cells.empty() || get_cell_key(cells[index]) != get_cell_key(cell)) {
       index = cells.size();

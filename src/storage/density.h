@@ -11,6 +11,8 @@
 
 namespace throng {
 
+struct DensityCell;
+
 /// How a run samples pedestrian density: finer for smaller scenarios.
 struct DensityGrid {
   int32_t cell_size_mm = 0;
@@ -20,6 +22,8 @@ struct DensityGrid {
 
   bool is_sampled(Tick tick) const { return tick % interval_ticks == 0; }
   uint32_t find_layer(int32_t elevation_mm) const;
+  /// With a count of 0.
+  DensityCell find_cell(uint32_t layer, const Point3& position) const;
   bool operator==(const DensityGrid&) const = default;
 };
 

@@ -32,6 +32,30 @@ def test_a_queue_that_moves_to_the_next_exit_is_a_worsened_location(write_scenar
         assert 6 <= location["y"] <= 8
 
 
+def test_a_crowd_that_both_runs_trap_is_not_added_by_the_longer_run(write_scenario, tmp_path):
+    office = shapely.box(100, 0, 180, 4)
+    office_exits = {"near": shapely.box(100, 0, 101, 4), "far": shapely.box(179, 0, 180, 4)}
+    scenario = write_scenario(
+        levels=[
+            {"id": "hall", "walkable": shapely.from_wkt(HALL["levels"][0]["walkable"]).union(office).wkt}
+        ],
+        exits=[HALL["exits"][0], *({"id": name, "area": area.wkt} for name, area in office_exits.items())],
+        groups=[*HALL["groups"], {"id": "office", "positions": [[103, 2]]}],
+        events=[{"time": 20, "close": "south"}],
+    )
+    run_throng("reference", scenario, "--threads", 1, "--output", tmp_path / "a")
+    for command in ("reference", "study"):
+        run_throng(command, scenario, "--close", "near", "--threads", 1, "--output", tmp_path / command)
+    report = json.loads(run_throng("report", tmp_path / "a", "--json"))
+    assert report["end_reason"] == "trapped"
+    assert report["peak_density"] > 2.15
+    comparison = json.loads(run_throng("compare", tmp_path / "a", tmp_path / "reference", "--json"))
+    assert comparison["ticks"]["difference"] > 100
+    assert [comparison[key]["difference"] for key in DENSITY_KEYS] == [0, 0, 0]
+    variant = json.loads((tmp_path / "study/study.json").read_text())["variants"][0]
+    assert comparison["worsened_locations"] == variant["worsened_locations"] == []
+
+
 def compare_attendances(write_scenario, directory, late_count):
     """Compares the hall with itself, after adding `late_count` agents who are due after the end."""
     source = {"id": "late", "area": shapely.box(0, 0, 2, 2).wkt, "start": 100, "end": 80_000}
