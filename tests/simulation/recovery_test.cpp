@@ -283,6 +283,24 @@ SIMULATION_TEST(RecoveryTest, AStandbyFetchesOnlyTheLatestHistoryWhenItTakesOver
   EXPECT_LT(fetched_count, 20);
 }
 
+SIMULATION_TEST(RecoveryTest, AStandbyFollowsTheHistoriesOfConcurrentRuns) {
+  TestCluster cluster({6, 6, 2});
+  const ReferenceRun& reference = cluster.reference;
+  cluster.options.ticks_per_second = 10;
+  const std::vector<RunId> runs = {kRun, kRun + 1, kRun + 2};
+  for (const RunId run : runs) cluster.submit_run(reference, reference.make_request(run, cluster.options));
+  for (const RunId run : runs) cluster.run_until_committed(run, 150);
+  std::map<RunId, uint64_t> fetched_counts;
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    const wire::InventoryRequest request =
+        parse_message<wire::Envelope>(message.envelope).inventory_request();
+    fetched_counts[request.history_run()] += boost::icl::length(parse_batch_set(request.history_keys()));
+  };
+  cluster.stop_server(*cluster.find_leader());
+  for (const RunId run : runs) cluster.run_until_finished(run);
+  for (const RunId run : runs) EXPECT_LT(fetched_counts[run], 20) << run;
+}
+
 SIMULATION_TEST(RecoveryTest, APausedLeaderStepsDownWhenItReturns) {
   TestCluster cluster;
   cluster.start_run(80);

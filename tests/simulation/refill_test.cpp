@@ -1,5 +1,6 @@
 // Lost regions of earlier ticks are refilled while the run goes on, whatever preceded the loss.
 
+#include "protocol/common/messenger.h"
 #include "simulation/cluster_fixture.h"
 #include "storage/frame_layout.h"
 #include "support/frame_decoding.h"
@@ -71,6 +72,37 @@ SIMULATION_TEST(RefillTest, RefillsRetainedAndRecentTicksUnderRetention) {
     cluster.run_until_committed(kRun, 400);
     expect_refill(cluster);
   }
+}
+
+SIMULATION_TEST(RefillTest, ARefillEndsWhenTheRecordsReturn) {
+  const auto reference = make_long_run();
+  TestCluster cluster({8, 8, 1});
+  cluster.options.ticks_per_second = 5;
+  cluster.options.retained_tick_count = 25;
+  cluster.submit_run(*reference, reference->make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 400);
+  std::set<Address> refilling_addresses;
+  size_t cancelled_count = 0;
+  std::vector<Server*> holders;
+  for (const NodeId node : cluster.list_holders(kRun)) holders.push_back(&cluster.get_nodes()[node]);
+  cluster.get_system().send_listener = [&](const Address&, const Address& target, const Message& message) {
+    const auto envelope = parse_message<wire::Envelope>(message.envelope);
+    cancelled_count += envelope.response().error() == "the refill was cancelled" ? 1 : 0;
+    // The refill of tick 0 has no step.
+    if (envelope.refill_request().first_tick() == 0) return;
+    refilling_addresses.insert(target);
+    SimulatedProcess& process = *std::ranges::find(cluster.get_nodes(), target, &Server::address)->process;
+    process.read_delay = 2s;
+    process.reads_per_second = 1000;
+  };
+  for (Server* const holder : holders) cluster.stop_server(*holder);
+  cluster.run_until("a refill starts", [&] { return !refilling_addresses.empty(); });
+  for (Server* const holder : holders) cluster.start_server(*holder);
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.find_run_status(kRun)->state, RunState::kRunning);
+  EXPECT_EQ(cancelled_count, refilling_addresses.size());
+  cluster.get_system().send_listener = {};
+  cluster.finish_run();
 }
 
 SIMULATION_TEST(RefillTest, RecomputedTicksOfAFinishedRunAreThinnedAgain) {

@@ -45,7 +45,20 @@ bool RefillScheduler::is_effective() const {
              static_cast<double>(refill_count * run_count);
 }
 
+void RefillScheduler::cancel_needless_round() {
+  if (refilling_nodes_.empty() || !archive_.get_repairer().get_audit().lost_ticks.empty()) return;
+  spdlog::info("the lost records of run {:016x} need no further refill", archive_.get_run());
+  is_cancelled_ = true;
+  wire::Envelope envelope;
+  envelope.set_cancel_refills_run(archive_.get_run());
+  for (const NodeId node : std::exchange(refilling_nodes_, {})) {
+    if (node_client_.get_membership().find_member(node) != nullptr)
+      node_client_.send_envelope(node, Channel::kBulk, envelope);
+  }
+}
+
 void RefillScheduler::start_round(Tick tick_count, bool is_urgent) {
+  cancel_needless_round();
   const Repairer& repairer = archive_.get_repairer();
   if (is_in_round_ || repairer.get_audit().lost_ticks.empty() ||
       (!repairer.is_current() && repairer.get_loss_duration() < kMaxAuditWait) ||
@@ -94,6 +107,7 @@ void RefillScheduler::send_requests(std::vector<RefillPlan>& plans, std::span<co
                  plan.request.first_tick());
     wire::Envelope envelope;
     *envelope.mutable_refill_request() = std::move(plan.request);
+    refilling_nodes_.insert(node);
     barrier->add_operation();
     node_client_.start_call(node, Channel::kBulk, std::move(envelope), nullptr, kRefillTimeout,
                             scheduler_.guard_callback([barrier, error](const Reply& reply) {
@@ -106,6 +120,11 @@ void RefillScheduler::send_requests(std::vector<RefillPlan>& plans, std::span<co
 
 void RefillScheduler::finish_round(const std::string& error) {
   is_in_round_ = false;
+  refilling_nodes_.clear();
+  if (std::exchange(is_cancelled_, false)) {
+    refilled_ticks_.clear();
+    return;
+  }
   has_failed_ = !error.empty();
   if (has_failed_) {
     refilled_ticks_.clear();

@@ -16,6 +16,9 @@ class RefillScheduler {
   /// it.
   void start_round(Tick tick_count, bool is_urgent);
 
+  /// Stops the nodes' work on the current round if the lost records are reachable again.
+  void cancel_needless_round();
+
   /// Whether further rounds would probably restore the lost ticks sooner than a generation.
   bool is_effective() const;
 
@@ -29,6 +32,9 @@ class RefillScheduler {
   RunArchive& archive_;
   const std::shared_ptr<const Model> model_;
   bool is_in_round_ = false;
+  /// Those that work on the round, until it is cancelled.
+  std::set<NodeId> refilling_nodes_;
+  bool is_cancelled_ = false;
   /// The first audit that reflects the last round.
   uint64_t min_audit_number_ = 1;
   /// The last tick of each block that the last round has worked on.

@@ -177,6 +177,7 @@ void RunDriver::choose_goal() {
   }
   if (repairer.get_audit_number() < *final_audit_number_) return;
   const std::vector<TickRange>& lost_ticks = repairer.get_audit().lost_ticks;
+  refills_->cancel_needless_round();
   if (lost_ticks.empty()) return end_run("");
   if (refills_->is_effective()) return refills_->start_round(tick_count, true);
   TickRange ticks = lost_ticks.front();

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kRequestTimeout = std::chrono::seconds(10);
 constexpr size_t kMaxResponseSize = 1 << 20;
+/// Each costs the leader a copy of its history, and the standby its disk space and a world.
+constexpr size_t kMaxFollowedRunCount = 4;
 
 }  // namespace
 
@@ -20,56 +22,74 @@ HistoryFollower::HistoryFollower(Environment& environment, const Leadership& lea
       messenger_(messenger),
       files_(files),
       scheduler_(environment) {
-  scheduler_.defer_call([this] { request_batches(); });
+  scheduler_.defer_call([this] { poll_runs(); });
 }
 
 std::shared_ptr<AssembledHistory> HistoryFollower::take_history(RunId run) {
-  return run == run_ ? std::move(history_) : nullptr;
+  const auto followed = runs_.find(run);
+  return followed != runs_.end() ? std::move(followed->second.history) : nullptr;
 }
 
-void HistoryFollower::request_batches() {
+bool HistoryFollower::has_other_leader() const {
   const wire::ClusterState& state = leadership_.get_state();
-  const auto running = std::ranges::find_if(state.runs(), is_running);
-  if (const RunId run = running == state.runs().end() ? 0 : running->lineage(0);
-      std::exchange(run_, run) != run) {
-    world_.reset();
-    history_.reset();
+  return !state.leader_url().empty() && state.leader_address() != messenger_.get_address();
+}
+
+void HistoryFollower::poll_runs() {
+  scheduler_.start_timer(kPollInterval, [this] { poll_runs(); });
+  const wire::ClusterState& state = leadership_.get_state();
+  std::map<RunId, FollowedRun> previous_runs = std::exchange(runs_, {});
+  for (const wire::RunEntry& entry : state.runs()) {
+    if (!is_running(entry) || runs_.size() == kMaxFollowedRunCount) continue;
+    const RunId run = entry.lineage(0);
+    FollowedRun& followed = runs_[run] = std::move(previous_runs[run]);
+    if (!has_other_leader() || followed.is_requesting) continue;
+    if (!followed.history) {
+      followed.history = std::make_shared<AssembledHistory>();
+      files_.load_file(parse_hash(entry.world_hash()), {state.leader_address()}, false,
+                       scheduler_.guard_callback([this, run](const FileCache::FileResult& world) {
+                         if (runs_.contains(run)) runs_.at(run).world = world.value;
+                       }));
+    }
+    request_batches(run);
   }
-  if (run_ == 0 || state.leader_url().empty() || state.leader_address() == messenger_.get_address())
-    return scheduler_.start_timer(kPollInterval, [this] { request_batches(); });
-  if (!history_) {
-    history_ = std::make_shared<AssembledHistory>();
-    files_.load_file(parse_hash(running->world_hash()), {state.leader_address()}, false,
-                     scheduler_.guard_callback([this, run = run_](const FileCache::FileResult& world) {
-                       if (run == run_) world_ = world.value;
-                     }));
-  }
+}
+
+void HistoryFollower::request_batches(RunId run) {
+  FollowedRun& followed = runs_.at(run);
+  followed.is_requesting = true;
   wire::Envelope envelope;
   wire::FollowRequest& request = *envelope.mutable_follow_request();
-  request.set_run(run_);
-  request.set_batch_count(history_->batches.get_size());
-  request.set_prefix_checksum(history_->batches.get_prefix_checksum(request.batch_count()));
-  messenger_.start_call(state.leader_address(), Channel::kBulk, std::move(envelope), nullptr, kRequestTimeout,
-                        scheduler_.guard_callback([this](const Reply& reply) {
-                          scheduler_.start_timer(accept_batches(reply) ? Duration() : kPollInterval,
-                                                 [this] { request_batches(); });
-                        }));
+  request.set_run(run);
+  request.set_batch_count(followed.history->batches.get_size());
+  request.set_prefix_checksum(followed.history->batches.get_prefix_checksum(request.batch_count()));
+  const auto accept_reply = [this, run, history = std::weak_ptr(followed.history)](const Reply& reply) {
+    const auto entry = runs_.find(run);
+    if (entry == runs_.end()) return;
+    entry->second.is_requesting = false;
+    // The reply continues only the history that was followed at its request.
+    if (entry->second.history && entry->second.history == history.lock() &&
+        accept_batches(reply, entry->second.history))
+      request_batches(run);
+  };
+  messenger_.start_call(leadership_.get_state().leader_address(), Channel::kBulk, std::move(envelope),
+                        nullptr, kRequestTimeout, scheduler_.guard_callback(accept_reply));
 }
 
-bool HistoryFollower::accept_batches(const Reply& reply) {
-  if (reply.is_failed() || !history_) return false;
+bool HistoryFollower::accept_batches(const Reply& reply, std::shared_ptr<AssembledHistory>& history) {
+  if (reply.is_failed()) return false;
   try {
     const auto answer = parse_message<wire::FollowedBatches>(*reply.payload);
     if (answer.checksum() != sum_checksums(answer.batches())) return false;
-    if (answer.is_from_start()) *history_ = {};
-    for (const std::string& batch : answer.batches()) history_->add_batch(view_as_bytes(batch));
+    if (answer.is_from_start()) *history = {};
+    for (const std::string& batch : answer.batches()) history->add_batch(view_as_bytes(batch));
   } catch (const CorruptDataError&) {
-    history_.reset();
+    history.reset();
     return false;
   }
-  move_to_files(environment_, files_.get_directory(), history_->batches.take_full_chunks());
-  move_to_files(environment_, files_.get_directory(), history_->history.take_full_chunks());
-  return reply.payload->size() >= kMaxResponseSize;
+  move_to_files(environment_, files_.get_directory(), history->batches.take_full_chunks());
+  move_to_files(environment_, files_.get_directory(), history->history.take_full_chunks());
+  return reply.payload->size() >= kMaxResponseSize && has_other_leader();
 }
 
 void send_batches(const BatchList& batches, size_t durable_count, const wire::FollowRequest& request,

@@ -6,8 +6,9 @@
 
 namespace throng {
 
-/// On a standby: keeps the first running run's world and history, so that the time of a takeover does not
-/// grow with their size. It is only a cache; a new leader still asks the nodes for the batches that it lacks.
+/// On a standby: keeps the worlds and histories of the first running runs, so that the time of a takeover
+/// does not grow with their size. It is only a cache; a new leader still asks the nodes for the batches that
+/// it lacks.
 class HistoryFollower {
  public:
   HistoryFollower(Environment& environment, const Leadership& leadership, Messenger& messenger,
@@ -17,17 +18,23 @@ class HistoryFollower {
   std::shared_ptr<AssembledHistory> take_history(RunId run);
 
  private:
-  void request_batches();
+  struct FollowedRun {
+    SharedFile world;
+    std::shared_ptr<AssembledHistory> history;
+    bool is_requesting = false;
+  };
+
+  bool has_other_leader() const;
+  void poll_runs();
+  void request_batches(RunId run);
   /// Returns whether the leader may have more.
-  bool accept_batches(const Reply& reply);
+  bool accept_batches(const Reply& reply, std::shared_ptr<AssembledHistory>& history);
 
   Environment& environment_;
   const Leadership& leadership_;
   Messenger& messenger_;
   FileCache& files_;
-  RunId run_ = 0;
-  SharedFile world_;
-  std::shared_ptr<AssembledHistory> history_;
+  std::map<RunId, FollowedRun> runs_;
   Scheduler scheduler_;
 };
 

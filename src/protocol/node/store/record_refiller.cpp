@@ -19,6 +19,7 @@ struct RecordRefiller::Refill {
   int sent_fetch_count = 0;
   std::vector<wire::FetchedFrames> fetched;
   bool has_failed = false;
+  bool is_cancelled = false;
   std::optional<RegionReplay> replay;
 
   /// Returns whether the replay is finished.
@@ -35,6 +36,8 @@ void RecordRefiller::start_refill(const wire::Envelope& envelope, std::shared_pt
              messenger_.make_responder(envelope, Channel::kControl)});
   if (refill->definition.model_version != kModelVersion)
     return refill->responder.send_status("the node has another model version");
+  std::erase_if(refills_, [](const std::weak_ptr<Refill>& earlier) { return earlier.expired(); });
+  refills_.push_back(refill);
   if (recent_model && recent_model->get_definition() == refill->definition) {
     refill->model = std::move(recent_model);
     return fetch_frames(refill);
@@ -44,6 +47,12 @@ void RecordRefiller::start_refill(const wire::Envelope& envelope, std::shared_pt
                      refill->world = world.value;
                      world.value ? fetch_frames(refill) : refill->responder.send_status(world.error);
                    }));
+}
+
+void RecordRefiller::cancel_refills(RunId run) {
+  for (const std::weak_ptr<Refill>& entry : refills_) {
+    if (const auto refill = entry.lock(); refill && refill->request.run() == run) refill->is_cancelled = true;
+  }
 }
 
 void RecordRefiller::fetch_frames(const std::shared_ptr<Refill>& refill) {
@@ -75,6 +84,7 @@ void RecordRefiller::start_fetch(const std::shared_ptr<Refill>& refill, int inde
 }
 
 void RecordRefiller::compute_tick(const std::shared_ptr<Refill>& refill) {
+  if (refill->is_cancelled) return refill->responder.send_status("the refill was cancelled");
   scheduler_.run_task(
       Executor::kRead,
       [refill, &environment = environment_] {

@@ -18,6 +18,7 @@ class RecordRefiller {
 
   /// `recent_model` may be null, or of another definition. Throws CorruptDataError.
   void start_refill(const wire::Envelope& envelope, std::shared_ptr<const Model> recent_model);
+  void cancel_refills(RunId run);
 
  private:
   struct Refill;
@@ -29,6 +30,7 @@ class RecordRefiller {
   Messenger& messenger_;
   FileCache& files_;
   FrameWriter& writer_;
+  std::vector<std::weak_ptr<Refill>> refills_;
   Scheduler scheduler_;
 };
 
