@@ -33,7 +33,7 @@ geometry, so a cut road compiles to the same bytes. Everything else is an offset
 - **One bound for all merges.** In 4 of 400 further tangles, two large junctions overlapped and stayed apart. Overlapping turns now unite junctions up to 400 m, whatever their
   streets, since that adds no movement. One of the four remains, and gets a warning.
 - **A fixed margin for the sweep between two poses.** In a hairpin a body swings by tens of degrees within 0.5 m, and 2 of 200 further tangles had overlaps without a warning. Such bodies are now widened,
-  which cures one of them. The cause of the other was not found.
+  which cures one of them. The other is [a car in a bend](bugs/turn-touches-car-in-bend.md).
 
 ## Figures
 

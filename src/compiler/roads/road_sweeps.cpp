@@ -223,12 +223,15 @@ class SweepObstacles {
       if (!is_lane && streets_[owner.street].end_junction == streets_[street].end_junction) return;
       // A loop from a junction to itself is ordered at both of its ends.
       if (is_lane && owner.street == street && street == to_street) return;
-      const std::optional<std::pair<int32_t, int32_t>> swept_mm =
-          find_swept_offsets_mm(sweep, *item.segment,
-                                is_lane && owner.street == street && owner.lane == lane
-                                    ? std::optional(streets_[street].lanes.get_length_mm())
-                                    : std::nullopt,
-                                is_lane && owner.street == to_street && owner.lane == turn.to_lane);
+      LaneRelation relation = {.is_target =
+                                   is_lane && owner.street == to_street && owner.lane == turn.to_lane};
+      if (is_lane && owner.street == street && owner.lane == lane)
+        relation.source_length_mm = streets_[street].lanes.get_length_mm();
+      std::optional<std::pair<int32_t, int32_t>> swept_mm =
+          find_swept_offsets_mm(sweep, *item.segment, relation);
+      if (!swept_mm && is_lane)
+        swept_mm = find_swept_bend_mm(sweep, streets_[owner.street].lanes.paths[owner.lane], *item.segment,
+                                      relation);
       if (!swept_mm) return;
       const StreetPlan& other = streets_[owner.street];
       const ArcSpan span =
@@ -247,6 +250,20 @@ class SweepObstacles {
     const MovementPlan* movement = nullptr;
   };
 
+  /// On the lane before a turn and on the lane after it, cars keep their distance from the one on the turn.
+  struct LaneRelation {
+    /// The length of the lane, if it is the one before the turn.
+    std::optional<int32_t> source_length_mm;
+    bool is_target = false;
+
+    /// The offsets of the lane between which other cars can be while a car is at the body `index` of `sweep`.
+    std::pair<int32_t, int32_t> compute_free_offsets_mm(const TurnSweep& sweep, size_t index) const {
+      const int32_t rear_mm = sweep.get_rear_offset_mm(index);
+      return {is_target ? rear_mm - sweep.get_length_mm() + kVehicleSpacingMm : 0,
+              source_length_mm ? *source_length_mm + rear_mm - kStandstillGapMm : INT32_MAX};
+    }
+  };
+
   /// A span without length in the junction of `movement`.
   static ArcSpan get_inner_point(const MovementPlan& movement) {
     const ArcSpan& span = movement.path.spans[0];
@@ -255,22 +272,18 @@ class SweepObstacles {
     return {span.arc, offset_mm, offset_mm};
   }
 
-  /// The least and greatest offset of the path of `segment` at which a car on it is within `sweep`. On the
-  /// lane before the turn, which has `source_length_mm`, and on the lane after it, cars keep their distance
-  /// from the one on the turn.
-  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(
-      const TurnSweep& sweep, const LaneSegment& segment, std::optional<int32_t> source_length_mm,
-      bool is_target) {
+  /// The least and greatest offset of the path of `segment` at which a car on it is within `sweep`.
+  static std::optional<std::pair<int32_t, int32_t>> find_swept_offsets_mm(const TurnSweep& sweep,
+                                                                          const LaneSegment& segment,
+                                                                          const LaneRelation& relation) {
     constexpr float kClearanceMm = 300;
     const float scale = 1 + segment.stretch;
     auto min_mm = static_cast<float>(segment.length_mm);
     float max_mm = -1;
     for (size_t index = 0; index < sweep.get_bodies().size(); ++index) {
-      const int32_t rear_mm = sweep.get_rear_offset_mm(index);
-      int32_t begin_mm = segment.offset_mm;
-      int32_t end_mm = segment.get_end_offset_mm();
-      if (is_target) begin_mm = std::max(begin_mm, rear_mm - sweep.get_length_mm() + kVehicleSpacingMm);
-      if (source_length_mm) end_mm = std::min(end_mm, *source_length_mm + rear_mm - kStandstillGapMm);
+      const auto [free_begin_mm, free_end_mm] = relation.compute_free_offsets_mm(sweep, index);
+      const int32_t begin_mm = std::max(segment.offset_mm, free_begin_mm);
+      const int32_t end_mm = std::min(segment.get_end_offset_mm(), free_end_mm);
       if (begin_mm >= end_mm) continue;
       const SweptRectangle strip = {segment.compute_point(std::midpoint(begin_mm, end_mm)),
                                     {segment.direction_x, segment.direction_y},
@@ -285,6 +298,28 @@ class SweepObstacles {
     if (max_mm < 0) return std::nullopt;
     return std::pair(segment.offset_mm + std::max(round_to_integer(min_mm), 0),
                      segment.offset_mm + std::min(round_to_integer(max_mm), segment.length_mm));
+  }
+
+  /// Likewise for the cars in a bend of `lane` at the start of `segment`. Their ends protrude from the lane.
+  static std::optional<std::pair<int32_t, int32_t>> find_swept_bend_mm(const TurnSweep& sweep, LanePath lane,
+                                                                       const LaneSegment& segment,
+                                                                       const LaneRelation& relation) {
+    constexpr double kMinGentleCosine = 0.98;
+    if (&segment == lane.data() || compute_cosine((&segment)[-1], segment) > kMinGentleCosine)
+      return std::nullopt;
+    const int32_t last_rear_mm =
+        std::min(segment.offset_mm, get_path_length_mm(lane) - 2 * kVehicleHalfLengthMm);
+    for (int32_t rear_mm = last_rear_mm; rear_mm >= std::max(segment.offset_mm - 2 * kVehicleHalfLengthMm, 0);
+         rear_mm -= kPoseSpacingMm / 2) {
+      const SweptRectangle body = make_lane_body(lane, rear_mm + kVehicleHalfLengthMm);
+      for (size_t index = 0; index < sweep.get_bodies().size(); ++index) {
+        const auto [begin_mm, end_mm] = relation.compute_free_offsets_mm(sweep, index);
+        if (rear_mm >= begin_mm && rear_mm + 2 * kVehicleHalfLengthMm <= end_mm &&
+            body.overlaps(sweep.get_bodies()[index]))
+          return std::pair(segment.offset_mm, segment.offset_mm);
+      }
+    }
+    return std::nullopt;
   }
 
   /// Also fills `owners_`.

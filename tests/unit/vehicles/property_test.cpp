@@ -103,8 +103,15 @@ TEST(VehicleProperties, TangledRoadsWithClosuresEmpty) {
   run_seeds(make_tangle_scenario, 40, 7);
 }
 
-TEST(KnownIssueTest, ATurningVehicleTouchesNoWaitingOneOnRoadsThatFoldBack) {
-  TrafficRun run(make_tangle_scenario(1357));
+TEST(VehicleProperties, ATurningVehicleTouchesNoneInTheBendOfALane) {
+  for (const uint32_t seed : {1083, 1117, 1168, 1357}) {
+    TrafficRun run(make_tangle_scenario(seed));
+    EXPECT_NO_THROW(run.run_to_end()) << "seed " << seed;
+  }
+}
+
+TEST(KnownIssueTest, AVehicleInASharpBendTouchesNoneOnAnotherRoad) {
+  TrafficRun run(make_tangle_scenario(3132));
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run.run_to_end()), "overlap");
 }
 
