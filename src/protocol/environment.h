@@ -68,7 +68,7 @@ class Environment {
   virtual int64_t get_unix_time_us() = 0;
   virtual uint64_t generate_random() = 0;
   virtual double get_process_cpu_seconds() = 0;
-  /// The resident memory of this process, without files and shared memory.
+  /// The resident memory of this process, with shared memory but without files.
   virtual uint64_t get_process_memory_bytes() = 0;
   /// Since the machine's start, the mean time for which its hypervisor has withheld a processor.
   virtual Duration get_stolen_time() = 0;
