@@ -8,5 +8,7 @@
 - **Rejected:** The outline that the exits use (the furthest line that a whole way lies beyond) collapses along the diagonals of a grid of long ways. A buffer
   around the ways would take the people of rural areas, who live beside them. The hull in true bounds would take those of a village with its fields.
 - **Cost:** A district that reaches over 200 m into the sea or into country without ways loses that share, with a note. Porto Alegre's census, as hexagons, loses 8 of
-  812,935 people. The bays of a concave extract, and the gaps between long ways that overrun the cut, still count as covered.
+  812,935 people.
+- **Open:** The bays of a concave extract, and the gaps between long ways that overrun the cut, count as covered: the map does not tell them from open country. The summary gives the
+  size of the hull. `OsmPopulationKnownIssueTest` shows it.
 - **Test:** `OsmPopulationTest.AreaIsReducedToAnExtractWithoutUsableBounds` and `AreaKeepsItsCountInsideTrueBoundsOrNearTheWays`.

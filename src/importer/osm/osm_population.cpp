@@ -207,7 +207,7 @@ struct CoveredArea {
 /// Finds the part of a population area that the extract covers.
 class ExtractClipper {
  public:
-  explicit ExtractClipper(const PopulationSite& site) : bounds_(site.map.bounds) {
+  ExtractClipper(const PopulationSite& site, ImportSummary& summary) : bounds_(site.map.bounds) {
     if (is_cut_at_bounds(site)) return;
     Area shells;
     for (const auto& [floor, walkable] : site.floors) {
@@ -215,6 +215,8 @@ class ExtractClipper {
     }
     hull_ = compute_convex_hull(shells);
     surroundings_ = buffer_area(hull_, kMaxMarginMm);
+    summary.add_note("assumed: for head counts, the extract covers the convex hull of its ways",
+                     fmt::format("{:.0f} m2", measure_area(hull_)));
   }
 
   CoveredArea clip_population(const PopulationArea& population) const {
@@ -302,7 +304,7 @@ std::vector<OsmCohort> spread_population(const PopulationSite& site, uint32_t co
 std::vector<OsmCohort> place_population(const PopulationSite& site, std::span<const PopulationArea> areas,
                                         ImportSummary& summary) {
   RoomFinder finder(site);
-  const ExtractClipper clipper(site);
+  const ExtractClipper clipper(site, summary);
   std::vector<OsmCohort> cohorts;
   // Rounding the running total keeps the sum of fractional counts, as population grids have them.
   double total = 0;

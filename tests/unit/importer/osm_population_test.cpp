@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "map_builder.h"
 #include "support/evacuation.h"
 
@@ -157,6 +159,7 @@ TEST_F(OsmPopulationTest, AreaKeepsItsCountInsideTrueBoundsOrNearTheWays) {
             900);
   EXPECT_EQ(import_grid("", format_square(200)).sources.at(0).count, 900);
   EXPECT_THAT(summary_, Not(HasSubstr("'North'")));
+  EXPECT_THAT(summary_, HasSubstr("the extract covers the convex hull of its ways: 34"));
   EXPECT_EQ(import_grid("", format_square(380)).sources.at(0).count, 900);
   EXPECT_THAT(summary_, HasSubstr("at most 200 m beyond the convex hull of the ways: 'North'"));
 }
@@ -255,6 +258,21 @@ TEST_F(OsmPopulationTest, OnlySpectatorsStartInAStadiumWithACapacity) {
   EXPECT_EQ(scenario.sources[0].count, 500);
   EXPECT_LT(measure_area(intersect_areas(scenario.groups[0].area, scenario.sources[0].area)), 1);
   EXPECT_THAT([&] { import_objects(map, {15'000}); }, ThrowsMessage<InputError>(HasSubstr("has room for")));
+}
+
+using OsmPopulationKnownIssueTest = OsmImportTest;
+
+// population-without-bounds. The extract is an L of 100 m width, and the district lies in its inner corner.
+TEST_F(OsmPopulationKnownIssueTest, DistrictInTheBayOfAConcaveExtractIsReduced) {
+  MapBuilder map;
+  for (const double offset : {0, 100})
+    map.add_way({{2000, offset}, {offset, offset}, {offset, 2000}}, "highway=residential");
+  map.add_way({{0, 0}, {100, 100}}, "highway=residential");
+  const Scenario scenario = import_objects(
+      map.format_objects(),
+      {.population_path = write_file("census.geojsonl", format_feature(0, 0, 1000, 1000, R"("pop": 1000)"))});
+  const uint32_t count = scenario.sources.at(0).count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count, 500), "count");
 }
 
 }  // namespace
