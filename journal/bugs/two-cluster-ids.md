@@ -36,7 +36,7 @@
 | Nodes store only an ID that etcd has adopted | The same loss of etcd can follow the adoption |
 | Wait for all known nodes before an offer | An empty store knows none, and a node that never returns would leave the cluster without an ID |
 
-**The fix in use** needs no file: the ID is [a hash of the first run](D14-nodes-ignored-after-upgrade.md), which the next leader lists again from its manifest. The hash is proposed only after the wait for registrations,
+**The fix in use** needs no file: the ID is [a hash of the first run](D14-nodes-ignored-after-upgrade.md), which the next leader lists again from its manifest. The hash is proposed only after the wait for registrations and for that listing (at first it was not, and a seed with frequent losses of etcd derived it from a later run),
 so the flaw of the first attempt does not arise. The test is `DerivedClusterIdTest.ANodeThatTookTheProposedIdBeforeALossOfTheStoreRegistersAgain`.
 
 **It leaves** a cluster whose first run is deleted or has no reachable manifest at that moment, or whose first change is a drain, if another run is then submitted while all nodes with the ID are down.

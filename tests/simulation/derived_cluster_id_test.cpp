@@ -110,6 +110,22 @@ SIMULATION_TEST(DerivedClusterIdTest, ANodeThatTookTheProposedIdBeforeALossOfThe
   EXPECT_EQ(cluster.get_status().nodes.size(), 3);
 }
 
+SIMULATION_TEST(DerivedClusterIdTest, ALaterRunThatIsListedBeforeTheLostFirstOneDoesNotChangeTheId) {
+  UnidentifiedCluster cluster;
+  restart_cluster(cluster, [] {});
+  const uint64_t cluster_id = read_cluster_state(cluster).cluster_id();
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  cluster.remove_identity_files();
+  block_listing(cluster, kRun);
+  restore_metadata(cluster, {}, {}, 0s);
+  const auto later_run = make_short_run(0);
+  submit_and_wait(cluster, *later_run, 2);
+  cluster.run_for(3s);
+  cluster.get_system().is_metadata_call_lost = nullptr;
+  cluster.run_until("the store has an ID", [&] { return read_cluster_state(cluster).cluster_id() != 0; });
+  EXPECT_EQ(read_cluster_state(cluster).cluster_id(), cluster_id);
+}
+
 SIMULATION_TEST(DerivedClusterIdTest, ClustersWithTheSameFirstRunIdGetDifferentIds) {
   std::set<uint64_t> cluster_ids;
   for (const Duration delay : {1s, 2s}) {

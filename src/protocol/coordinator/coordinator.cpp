@@ -478,7 +478,7 @@ class CoordinatorMachine final : public Coordinator {
 
   void change_role() {
     term_.reset();
-    fence_.update_identity();
+    fence_.update_identity(false);
     membership_.set_term(leadership_.is_leader() ? Term(leadership_.get_state().term()) : Term{});
     if (!leadership_.is_leader()) return;
     term_ = std::make_unique<TermState>(*this);
@@ -493,7 +493,8 @@ class CoordinatorMachine final : public Coordinator {
 
   void check_members() {
     call_checks_.remove_if([now = scheduler_.get_time()](const auto& check) { return check(now); });
-    fence_.update_identity();
+    fence_.update_identity(term_ && !term_->queue.get_sweeper().is_pending() &&
+                           !term_->restorer.has_lost_runs());
     messenger_.set_has_lease(leadership_.has_lease());
     membership_.check_members();
     update_runs();

@@ -7,8 +7,8 @@
 namespace throng {
 namespace {
 
-/// After the election. The definition of a run of an earlier release may be lost.
-constexpr Duration kSpecSummaryTimeout = std::chrono::seconds(10);
+/// After the election. A lost run may never be listed again, and its definition may never load.
+constexpr Duration kFirstRunTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -74,11 +74,12 @@ bool ClusterFence::is_registration_pending() const {
          environment_.get_time() < election_time_ + timing::kRegistrationTimeout;
 }
 
-void ClusterFence::update_identity() {
+void ClusterFence::update_identity(bool is_run_list_complete) {
   messenger_.set_proposed_cluster_id(0);
   // Nodes may have taken the proposal of an earlier term, and not have shown it yet.
   if (!leadership_.is_leader()) election_time_ = last_arrival_time_ = environment_.get_time();
-  if (leadership_.is_leader() && leadership_.get_state().cluster_id() == 0) choose_cluster_id();
+  if (leadership_.is_leader() && leadership_.get_state().cluster_id() == 0)
+    choose_cluster_id(is_run_list_complete);
   messenger_.set_cluster_id(leadership_.get_cluster_id());
   const wire::Identity& identity = file_.get_identity();
   const wire::ClusterState& state = leadership_.get_state();
@@ -94,7 +95,7 @@ void ClusterFence::update_identity() {
   store_identity(identity.cluster_id());
 }
 
-void ClusterFence::choose_cluster_id() {
+void ClusterFence::choose_cluster_id(bool is_run_list_complete) {
   if (seen_ids_.empty() || environment_.get_time() < last_arrival_time_ + timing::kRegistrationTimeout)
     return;
   std::map<uint64_t, size_t> node_counts;
@@ -117,21 +118,24 @@ void ClusterFence::choose_cluster_id() {
   if (is_transient_ || (run_table_.get_entries().empty() && run_table_.get_drain_version() == 0)) return;
   const wire::ClusterState& state = leadership_.get_state();
   if (!state.is_cluster_id_offered()) {
-    const std::optional<uint64_t> proposal = derive_cluster_id();
+    const std::optional<uint64_t> proposal = derive_cluster_id(is_run_list_complete);
     if (!proposal) return;
     leadership_.offer_cluster_id(*proposal);
   }
   messenger_.set_proposed_cluster_id(state.proposed_cluster_id());
 }
 
-std::optional<uint64_t> ClusterFence::derive_cluster_id() const {
+std::optional<uint64_t> ClusterFence::derive_cluster_id(bool is_run_list_complete) const {
+  const bool may_wait = environment_.get_time() < election_time_ + kFirstRunTimeout;
+  if (may_wait && !is_run_list_complete) return std::nullopt;
   // A successor derives the same ID only from stored entries.
-  if (run_table_.get_stored_entries().empty() && !run_table_.get_entries().empty()) return std::nullopt;
+  if (!run_table_.get_entries().empty() &&
+      run_table_.find_stored_entry(get_run_id(run_table_.get_entries()[0])) == nullptr)
+    return std::nullopt;
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
     if (entry.has_spec_summary())
       return mix_bits(mix_bits(get_run_id(entry)) + entry.spec_summary().submit_unix_time_us()) | 1;
-    if (!entry.is_deleted() && environment_.get_time() < election_time_ + kSpecSummaryTimeout)
-      return std::nullopt;
+    if (!entry.is_deleted() && may_wait) return std::nullopt;
   }
   return leadership_.get_state().proposed_cluster_id();
 }

@@ -22,16 +22,16 @@ class ClusterFence {
   bool has_waiting_nodes() const;
   /// Whether this leader has no ID, and nodes that have one may not have had the time to report it.
   bool is_registration_pending() const;
-  /// Call it periodically.
-  void update_identity();
+  /// Call it periodically. `is_run_list_complete` says that the list has the runs of the reachable nodes.
+  void update_identity(bool is_run_list_complete);
 
  private:
   /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or else
   /// `followed_cluster_id_`, or offers them the proposed one.
-  void choose_cluster_id();
+  void choose_cluster_id(bool is_run_list_complete);
   /// A hash of the first run, so that the cluster gets the same ID again if the metadata store loses it.
-  /// Without such a run it is the random proposal. Absent until the store has the run's spec summary.
-  std::optional<uint64_t> derive_cluster_id() const;
+  /// Without such a run it is the random proposal. Absent while the first run may not be known yet.
+  std::optional<uint64_t> derive_cluster_id(bool is_run_list_complete) const;
   void adopt_cluster_id(uint64_t cluster_id);
   void store_identity(uint64_t cluster_id);
 
