@@ -40,4 +40,4 @@
 so the flaw of the first attempt does not arise. The test is `DerivedClusterIdTest.ANodeThatTookTheProposedIdBeforeALossOfTheStoreRegistersAgain`.
 
 **It leaves** a cluster whose first run is deleted or has no reachable manifest at that moment, or whose first change is a drain, if another run is then submitted while all nodes with the ID are down.
-Nothing reachable names that ID, so the case is undecidable.
+Nothing reachable names that ID, so the case is undecidable. `KnownIssueTest.ANodeThatTookTheIdOfAClusterWithoutRunsBeforeALossOfTheStoreRegistersAgain` shows it, and is expected to fail.

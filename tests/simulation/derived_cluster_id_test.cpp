@@ -126,6 +126,27 @@ SIMULATION_TEST(DerivedClusterIdTest, ALaterRunThatIsListedBeforeTheLostFirstOne
   EXPECT_EQ(read_cluster_state(cluster).cluster_id(), cluster_id);
 }
 
+// two-cluster-ids.
+SIMULATION_TEST(KnownIssueTest, ANodeThatTookTheIdOfAClusterWithoutRunsBeforeALossOfTheStoreRegistersAgain) {
+  TestCluster cluster({3, 3, 1});
+  auto& nodes = cluster.get_nodes();
+  cluster.run_for(3s);
+  for (Server* const node : {&nodes[1], &nodes[2]}) cluster.stop_server(*node);
+  cluster.run_for(5s);
+  ASSERT_EQ(request_drain(cluster, nodes[1].id), "");
+  cluster.run_for(3s);
+  cluster.stop_server(cluster.get_coordinators()[0]);
+  cluster.get_coordinators()[0].disk.remove_path("/coordinator/identity");
+  restore_metadata(cluster, {}, {&nodes[0]});
+  cluster.options.initial_node_count = 2;
+  cluster.start_run();
+  cluster.run_for(3s);
+  cluster.start_server(nodes[0]);
+  cluster.run_for(10s);
+  const size_t node_count = cluster.get_status().nodes.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node_count, 3), "Which is: 2");
+}
+
 SIMULATION_TEST(DerivedClusterIdTest, ClustersWithTheSameFirstRunIdGetDifferentIds) {
   std::set<uint64_t> cluster_ids;
   for (const Duration delay : {1s, 2s}) {
