@@ -1,4 +1,4 @@
-# F10: cars circle for ever behind `via` restrictions (fixed)
+# F10: cars circle for ever behind `via` restrictions (partly fixed)
 
 - **Found by** the evacuation tester (a model), in 1 of about 600 random networks.
 - **Symptom.** Three restrictions leave a route with two U-turns on a road of 36 m. Three cars left by it. Of ten cars none did, and the run reached its `duration`.
@@ -10,4 +10,5 @@
   one car, where 80 cars took 5,540 s by parking; they take 612 s now.
 - **Cost.** A blocked cycle whose only escapes lead back is freed after 60 s instead of 15 s.
 - **Tests.** `UTurnCycle.*`.
-- **Not checked.** The tester also saw cars on Monaco drive the same kilometre several times.
+- **Open.** The tester also saw cars on Monaco drive the same kilometre several times. These fixes do not change that: of 6,000 cars, 59 passed one place three or four times in one direction before,
+  and 62 do now. All of them leave. The probable cause is that successive congestion tables favour different queues. `KnownIssueTest.NoVehicleInACongestedGridDrivesAStreetTwice` is expected to fail.

@@ -1,4 +1,5 @@
-// Vehicles that cross closed roads or do not start (the limits in docs/roads.md and docs/vehicles.md).
+// Vehicles that repeat streets, cross closed roads or do not start (the limits in docs/roads.md,
+// docs/vehicles.md and docs/vehicle-routes.md).
 
 #include <fmt/format.h>
 #include <gtest/gtest-spi.h>
@@ -10,6 +11,37 @@
 
 namespace throng {
 namespace {
+
+// All queues of the grid lead to one road out, and each new table can favour another of them.
+TEST(KnownIssueTest, NoVehicleInACongestedGridDrivesAStreetTwice) {
+  constexpr int kNodeCount = 4;
+  constexpr double kBlockLength = 150;
+  constexpr double kSide = (kNodeCount - 1) * kBlockLength;
+  ScenarioText text(1);
+  text.add_road({{kSide, 0}, {kSide + kBlockLength, 0}}, 1, false);
+  for (int line = 0; line < kNodeCount; ++line) {
+    const double offset = line * kBlockLength;
+    for (int index = 0; index + 1 < kNodeCount; ++index) {
+      const double start = index * kBlockLength;
+      text.add_road({{start, offset}, {start + kBlockLength, offset}}, 1, false);
+      text.add_road({{offset, start}, {offset, start + kBlockLength}}, 1, false);
+      text.add_flow({start + kBlockLength / 2, offset}, {kSide + kBlockLength, 0}, 50, 60);
+    }
+  }
+  TrafficRun run(text.format_scenario());
+  std::map<EntityId, std::vector<uint32_t>> driven_streets;
+  size_t repetition_count = 0;
+  run.run_to_end([&](const Entity& vehicle) {
+    if (!is_decision_tick(run.get_tick())) return;
+    const uint32_t street = run.get_network().lanes[run.decode_vehicle(vehicle).lane].street;
+    std::vector<uint32_t>& streets = driven_streets[vehicle.id];
+    if (!streets.empty() && streets.back() == street) return;
+    if (std::ranges::find(streets, street) != streets.end()) ++repetition_count;
+    streets.push_back(street);
+  });
+  ASSERT_EQ(run.count_unfinished(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repetition_count, 0), "repetition_count");
+}
 
 TEST(KnownIssueTest, AVehicleStartsIntoAMovingQueue) {
   constexpr uint32_t kResidentCohort = 1;
