@@ -65,7 +65,16 @@ std::vector<DoorSegment> ClosedDoors::list_seals(const Mesh& mesh, const DoorSeg
   };
   std::vector<Edge> walls;
   mesh.visit_cells(door.level, box, [&](uint32_t cell) {
-    std::ranges::copy_if(mesh.get_edges(cell), std::back_inserter(walls), &Edge::is_wall);
+    for (const Edge& edge : mesh.get_edges(cell)) {
+      if (edge.is_wall()) {
+        walls.push_back(edge);
+      } else if (mesh.cells[edge.neighbor_cell].surface != door.level) {
+        // The side between two adjacent connectors ends at no wall of the level.
+        for (const Edge& side : mesh.get_edges(edge.neighbor_cell)) {
+          if (side.is_wall() && side.start == edge.start) walls.push_back({edge.start, edge.start});
+        }
+      }
+    }
   });
   for (const Edge& wall : walls) {
     const Point2 foot = find_nearest_point(door.start, door.end, wall.start);

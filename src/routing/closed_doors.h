@@ -34,6 +34,8 @@ class ClosedDoors {
 
   const Doors& get_doors() const { return doors_; }
 
+  bool has_segments() const { return !segments_.empty(); }
+
   /// Null when no door in `patch` is closed.
   const ClosedPatch* find_patch(uint32_t patch) const {
     if (patches_.empty()) return nullptr;

@@ -23,6 +23,9 @@ constexpr float kAimDepthMm = 150;
 /// A walker avoids the free ends of closed doors within this distance along each axis.
 constexpr int32_t kDoorEndRangeMm = 1500;
 
+/// A route that follows the end of stairs stays within this distance of it.
+constexpr float kMaxExcursionDepthMm = 1000;
+
 /// A walker in a crowd may miss a distant port by this share of its gate, so that no file forms per port.
 constexpr float kPortSlackShare = 0.1F;
 
@@ -84,11 +87,86 @@ Steering steer_to_arrival(Funnel& funnel, const SteeringVertex& left_end, const 
   return funnel.aim_at(normal * width_mm, 0, compute_length(find_nearest_point(left, right)));
 }
 
+Point2 get_node_position(const RouteCursor& cursor) {
+  return unscale_patch_point(cursor.get_layout().origin, cursor.get_layout_node().scaled_position);
+}
+
+/// A cell of the patch that the leg of `cursor` crosses.
+uint32_t get_patch_cell(const RouteView& view, const RouteCursor& cursor) {
+  return view.get_graph().ports[cursor.get_layout().first_port].cell;
+}
+
+/// Whether a closed door is between the walker and the node of `cursor`.
+bool is_node_occluded(const RouteView& view, const Walker& walker, const RouteCursor& cursor) {
+  const Point2 node = get_node_position(cursor);
+  return view.crosses_closed_door(walker.cell, walker.position, node) ||
+         view.crosses_closed_door(get_patch_cell(view, cursor), walker.position, node);
+}
+
+/// Whether the route bends round a closed door at the node of `cursor`. The funnel has no vertex for the door
+/// if that node is a port.
+bool is_bend_at_door(const RouteView& view, const Walker& walker, RouteCursor cursor) {
+  return cursor.pass_node() && is_node_occluded(view, walker, cursor);
+}
+
+/// The number of nodes after which the route of `cursor` is back on the walker's stairs, if it leaves them
+/// only to follow their end on the cheaper level; otherwise 0. The funnel ignores costs, so on the level it
+/// would steer straight back onto the stairs.
+int count_excursion_nodes(const RouteView& view, const Walker& walker, RouteCursor cursor) {
+  const Mesh& mesh = view.get_mesh();
+  const uint32_t surface = mesh.cells[walker.cell].surface;
+  if (mesh.surfaces[surface].kind == Surface::Kind::kLevel ||
+      mesh.surfaces[surface].kind == Surface::Kind::kEscalator || cursor.get_port() == kNoIndex)
+    return 0;
+  const Point2 port = get_node_position(cursor);
+  const FloatVector normal = cursor.get_layout_node().normal;
+  for (int count = 1; count <= kMaxNodeCount && cursor.pass_node(); ++count) {
+    if (mesh.cells[get_patch_cell(view, cursor)].surface == surface) return count > 1 ? count : 0;
+    if (compute_dot(compute_offset(port, get_node_position(cursor)), normal) > kMaxExcursionDepthMm) break;
+  }
+  return 0;
+}
+
+/// Whether the node of `cursor` is a port that a closed door keeps the walker's centre from.
+bool is_port_obstructed(const Walker& walker, const RouteCursor& cursor) {
+  return cursor.get_port() != kNoIndex &&
+         is_near_door(cursor.get_layout().closed_doors, get_node_position(cursor),
+                      static_cast<int32_t>(walker.radius_mm));
+}
+
+/// `cursor` after `node_count` nodes if the walker has a straight way to the next one, and otherwise
+/// `cursor`.
+RouteCursor skip_nodes(const RouteView& view, const Walker& walker, const RouteCursor& cursor,
+                       int node_count) {
+  if (node_count == 0) return cursor;
+  RouteCursor next = cursor;
+  for (int count = 0; count < node_count; ++count) {
+    if (!next.pass_node()) return cursor;
+  }
+  const Point2 node = get_node_position(next);
+  if (node == walker.position) return cursor;
+  // The rounded node can be just beyond its gate, or in a wall.
+  const FloatVector margin =
+      (normalize_vector(compute_offset(node, walker.position)) - next.get_layout_node().normal) * kOnDoorMm;
+  const Point2 end = {node.x + static_cast<int32_t>(margin.x), node.y + static_cast<int32_t>(margin.y)};
+  const Mesh& mesh = view.get_mesh();
+  const auto is_on_route_surface = [&](const Edge& edge) {
+    const uint32_t surface = mesh.cells[edge.neighbor_cell].surface;
+    return surface == mesh.cells[walker.cell].surface ||
+           surface == mesh.cells[get_patch_cell(view, next)].surface;
+  };
+  if (!is_segment_free(mesh, walker.cell, walker.position, end, is_on_route_surface) ||
+      is_node_occluded(view, walker, next))
+    return cursor;
+  while (next.get_window().parent != kNoIndex) next.enter_parent();
+  return next;
+}
+
 /// Adds the vertices along the route from `cursor` to `funnel`, until they determine the direction. Vertices
 /// in the open are no obstacles unless `is_strict`, since walkers would converge on them. With
 /// `is_first_leg_only` it aims at the first node.
-Steering follow_route(const Walker& walker, RouteCursor cursor, Funnel& funnel, bool is_strict,
-                      bool is_first_leg_only = false) {
+Steering follow_route(const RouteView& view, const Walker& walker, RouteCursor cursor, Funnel& funnel,
+                      bool is_strict, bool is_first_leg_only = false) {
   FloatVector origin = compute_offset(walker.position, cursor.get_layout().origin);
   // Identified by patch and index, never by address: threads can build equal layouts side by side.
   std::array<uint64_t, 2> last_vertices = {UINT64_MAX, UINT64_MAX};
@@ -132,7 +210,9 @@ Steering follow_route(const Walker& walker, RouteCursor cursor, Funnel& funnel, 
     const bool is_bend =
         is_at_corner && obstacle_side != 0 && !is_in_open(cursor.get_layout().vertices[window.portal.left]);
     if (is_bend || is_first_leg_only || compute_dot(offset, offset) > kLookaheadMm * kLookaheadMm ||
-        ++node_count > kMaxNodeCount || !cursor.pass_node()) {
+        ++node_count > kMaxNodeCount ||
+        (view.get_closed_doors().has_segments() && is_bend_at_door(view, walker, cursor)) ||
+        !cursor.pass_node()) {
       const float distance_mm = compute_length(offset);
       const auto& vertices = cursor.get_layout().vertices;
       const float gate_mm =
@@ -237,12 +317,15 @@ uint32_t compute_route_cost(RouteView& view, const RouteTarget& destination, con
 
 std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& destination,
                                          const Walker& walker) {
-  const RouteCursor cursor(view, destination, walker);
-  if (!cursor.is_valid()) return std::nullopt;
+  const RouteCursor start(view, destination, walker);
+  if (!start.is_valid()) return std::nullopt;
+  const bool is_obstructed = view.get_closed_doors().has_segments() && is_port_obstructed(walker, start);
+  const RouteCursor cursor = skip_nodes(
+      view, walker, start, std::max(count_excursion_nodes(view, walker, start), is_obstructed ? 1 : 0));
   const FloatVector origin = compute_offset(walker.position, cursor.get_layout().origin);
   const Angle reference = compute_angle(compute_node_aim(cursor, origin));
   Funnel funnel(walker, reference);
-  Steering steering = follow_route(walker, cursor, funnel, false);
+  Steering steering = follow_route(view, walker, cursor, funnel, false);
   if (walker.has_lane()) {
     for (const SteeringVertex& corner : cursor.get_start_corners())
       funnel.hold_lane(corner, origin + corner.position, steering);
@@ -252,7 +335,7 @@ std::optional<Steering> compute_steering(RouteView& view, const RouteTarget& des
   lone_walker.drop_lane();
   const auto steer_strictly = [&](bool is_first_leg_only) {
     Funnel strict_funnel(lone_walker, reference);
-    return follow_route(lone_walker, cursor, strict_funnel, true, is_first_leg_only);
+    return follow_route(view, lone_walker, cursor, strict_funnel, true, is_first_leg_only);
   };
   if (leaves_route ? !is_shortcut_free(view, destination, walker, steering)
                    : steering.is_in_lane &&
