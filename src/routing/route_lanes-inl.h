@@ -6,6 +6,8 @@
 #define THRONG_ROUTING_ROUTE_LANES_INL_H
 #endif
 
+#include <algorithm>
+
 #include "entity/entity_loads-inl.h"
 #include "routing/route_state.h"
 
@@ -14,9 +16,14 @@ namespace throng::HWY_NAMESPACE {
 
 /// has_started for all lanes.
 HWY_INLINE Mask32 test_started(const StatusLanes& status, Tick tick) {
-  constexpr hn::RebindToUnsigned<decltype(kI32)> kU32;
-  const I32 min_tick = hn::BitCast(kI32, hn::Min(hn::BitCast(kU32, status.timer), hn::Set(kU32, tick)));
-  return hn::Or(status.test_flags(kTimerReusedFlag), min_tick == status.timer);
+  const I32 end_tick = set_i32(static_cast<int32_t>(std::min(tick, kStartTickMask) + 1));
+  return hn::Or(status.test_flags(kTimerReusedFlag),
+                hn::And(status.timer, set_i32(kStartTickMask)) < end_tick);
+}
+
+/// Whether Entity::timer has any bit above kStartTickMask.
+HWY_INLINE Mask32 test_high_timer_bits(const StatusLanes& status) {
+  return hn::ShiftRight<kStartTickBitCount>(status.timer) != hn::Zero(kI32);
 }
 
 }  // namespace throng::HWY_NAMESPACE

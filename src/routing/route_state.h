@@ -84,10 +84,13 @@ inline bool is_visiting_zone(const Entity& pedestrian) {
 
 /// Set in Entity::flags while Entity::timer is not the tick at which pre-movement ends, which is then over.
 inline constexpr uint8_t kTimerReusedFlag = 0x10;
+/// Without that flag, the tick is in these low bits of Entity::timer. They hold the longest `start_delay`.
+inline constexpr int kStartTickBitCount = 27;
+inline constexpr uint32_t kStartTickMask = (1U << kStartTickBitCount) - 1;
 
 /// Whether the pre-movement of `agent` is over in the step from `tick`.
 inline bool has_started(const Entity& agent, Tick tick) {
-  return ((agent.flags & kTimerReusedFlag) != 0) | (tick >= agent.timer);
+  return ((agent.flags & kTimerReusedFlag) != 0) | (tick >= (agent.timer & kStartTickMask));
 }
 
 /// A pedestrian is dormant until this long before its pre-movement ends.

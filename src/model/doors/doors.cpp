@@ -99,7 +99,7 @@ void DoorStep::record_step(Entity& pedestrian, const Point2& origin, bool is_rem
   }
   state.grants &= grant_colors & ~state.crossings;
   state.crossings &= crossing_colors;
-  if (has_started(pedestrian, context_.tick)) set_door_state(pedestrian, state);
+  set_door_state(pedestrian, state, context_.tick);
 }
 
 }  // namespace throng

@@ -20,6 +20,8 @@ static_assert(TokenCounter::kApplicationGapMm > kWallRepulsionRangeMm);
 
 /// The holder of a grant keeps it unless a rival is this much nearer to the line.
 constexpr int32_t kHolderAdvantageMm = 100;
+/// Added to the rank of an applicant that is not under way, so that it is served last.
+constexpr int32_t kStandingRank = 1 << 20;
 /// Limits whose distances from a pedestrian differ by less are in series, and not side by side.
 constexpr double kSeriesToleranceMm = 3;
 /// The line of sight to a limit ends this far from its ends, which may be rounded into a wall.
@@ -62,10 +64,11 @@ class FlowCounterStep {
           const DoorState state = get_door_state(pedestrian);
           const bool has_grant = (state.grants & color_bit_) != 0;
           const int32_t radius_mm = grid_.get_radius_mm(slot);
-          const bool needs_grant =
-              is_under_way(pedestrian, call_.tick) && (state.crossings & color_bit_) == 0;
+          const bool is_standing = !is_under_way(pedestrian, call_.tick);
+          const bool needs_grant = (state.crossings & color_bit_) == 0 &&
+                                   (!is_standing || may_apply_while_standing(pedestrian, state));
           const std::optional<double> distance_mm =
-              needs_grant ? measure_approach(pedestrian, radius_mm) : std::nullopt;
+              needs_grant ? measure_approach(pedestrian, radius_mm, is_standing) : std::nullopt;
           if ((!has_grant && !distance_mm) ||
               !is_nearest_counter(tables_, counter_, get_plane_position(pedestrian)))
             return;
@@ -75,8 +78,8 @@ class FlowCounterStep {
             set_grant(slot, false);
           }
           if (!distance_mm) return;
-          const int32_t rank =
-              static_cast<int32_t>(*distance_mm) - radius_mm - (has_grant ? kHolderAdvantageMm : 0);
+          const int32_t rank = static_cast<int32_t>(*distance_mm) - radius_mm -
+                               (has_grant ? kHolderAdvantageMm : 0) + (is_standing ? kStandingRank : 0);
           applicants.push_back({rank, pedestrian.id, slot, cost});
         });
     return refund_count;
@@ -89,12 +92,21 @@ class FlowCounterStep {
     Entity& pedestrian = call_.output.next[source];
     DoorState state = get_door_state(pedestrian);
     state.grants = is_granted ? state.grants | color_bit_ : state.grants & ~color_bit_;
-    set_door_state(pedestrian, state);
+    set_door_state(pedestrian, state, call_.tick);
   }
 
  private:
+  /// One that is not under way applies while others push it, since it would block the opening otherwise.
+  bool may_apply_while_standing(const Entity& pedestrian, const DoorState& state) const {
+    if (compute_squared_speed(pedestrian) == 0) return false;
+    if (has_started(pedestrian, call_.tick) || (state.grants & color_bit_) != 0) return true;
+    // It can store only one grant, so the colors take turns.
+    return !has_door_state(pedestrian) && call_.tick % DoorSegment::kColorCount == bucket_.color;
+  }
+
   /// The distance of `pedestrian` from the limit, if it is about to cross that and no other of its row.
-  std::optional<double> measure_approach(const Entity& pedestrian, int32_t radius_mm) const {
+  std::optional<double> measure_approach(const Entity& pedestrian, int32_t radius_mm,
+                                         bool is_standing) const {
     const Point2 position = get_plane_position(pedestrian);
     double own_mm = radius_mm + TokenCounter::kApplicationGapMm;
     double other_mm = own_mm;
@@ -104,8 +116,9 @@ class FlowCounterStep {
       double& nearest_mm = segment.bucket == counter_.bucket ? own_mm : other_mm;
       const double squared_distance =
           compute_squared_segment_distance(position, segment.usable_line[0], segment.usable_line[1]);
-      if (squared_distance >= nearest_mm * nearest_mm || !is_approaching(pedestrian, segment) ||
-          terrain_.is_wall(segment) || !is_acting_on(call_, segment, pedestrian)) {
+      if (squared_distance >= nearest_mm * nearest_mm ||
+          !(is_standing || is_approaching(pedestrian, segment)) || terrain_.is_wall(segment) ||
+          !is_acting_on(call_, segment, pedestrian)) {
         continue;
       }
       nearest_mm = std::sqrt(squared_distance);
@@ -144,8 +157,10 @@ void step_flow_counters(const PedestrianCall& call, const AdmissionRule& rule,
     for (const Applicant& applicant : std::span(applicants).first(granted_count))
       step.set_grant(applicant.slot, true);
     if (!rule.get_bucket(rule.get_counter(*entity)).is_stated_limit()) continue;
-    for (const Applicant& applicant : std::span(applicants).subspan(granted_count))
-      waiting_slots.push_back(applicant.slot);
+    for (const Applicant& applicant : std::span(applicants).subspan(granted_count)) {
+      if (is_under_way(call.buffers.context.grid.get_entity(applicant.slot), call.tick))
+        waiting_slots.push_back(applicant.slot);
+    }
   }
 }
 

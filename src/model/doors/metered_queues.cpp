@@ -22,10 +22,10 @@ constexpr int32_t kQueueLinkRangeMm = 1500;
 /// ahead and its heading. Under a right angle in all, so two pedestrians never follow each other.
 constexpr float kMinFollowingCosine = 0.72F;
 
-void set_metered_level(Entity& pedestrian, uint8_t level) {
+void set_metered_level(Entity& pedestrian, uint8_t level, Tick tick) {
   DoorState state = get_door_state(pedestrian);
   state.metered_level = level;
-  set_door_state(pedestrian, state);
+  set_door_state(pedestrian, state, tick);
 }
 
 /// The level that `follower`, whose heading is the unit vector `heading`, can copy from `leader`, if that
@@ -121,7 +121,7 @@ void update_row_levels(const PedestrianCall& call, const NeighborGrid::Row& row,
     uint8_t level = old_level == 0 ? 0 : old_level - 1;
     if (is_under_way(entity, call.tick) && is_slowed(entity))
       level = find_level_ahead(call, rows, first_slots, entity, level);
-    if (level != old_level) set_metered_level(call.output.next[index], level);
+    if (level != old_level) set_metered_level(call.output.next[index], level, call.tick);
   }
 }
 
@@ -146,7 +146,7 @@ void update_target_levels(const PedestrianCall& call, std::span<const uint32_t> 
   }
   for (const uint32_t slot : waiting_slots) {
     if (const uint32_t source = call.buffers.context.grid.get_sources()[slot]; source < call.owned.size())
-      set_metered_level(call.output.next[source], DoorState::kMaxMeteredLevel);
+      set_metered_level(call.output.next[source], DoorState::kMaxMeteredLevel, call.tick);
   }
 }
 

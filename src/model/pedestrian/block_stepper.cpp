@@ -245,7 +245,7 @@ void BlockStepper::complete_move(size_t simd_lane, bool is_plain, bool is_level)
 
   const uint32_t exit =
       is_in_exit || walk.exit_cell_count != 0 ? call_.find_reached_exit(agent, walk) : kNoIndex;
-  if (has_lane(context_.surroundings.get_door_lanes(), simd_lane) || (agent.flags & kDoorStateFlag) != 0)
+  if (has_lane(context_.surroundings.get_door_lanes(), simd_lane) || has_door_state(agent))
     doors_.record_step(agent, origin, exit != kNoIndex, call_.output.tally.door_counts);
   // The counters of an exit with a capacity admit it in a later step.
   if (exit == kNoIndex || call_.rules.get_subsystem<ExitCapacities>().has_capacity(exit)) return;

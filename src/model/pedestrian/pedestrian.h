@@ -10,9 +10,13 @@
 
 namespace throng {
 
-/// Entity::timer holds a DoorState. Without this flag,
-/// Entity::timer is the tick at which pre-movement ends.
+/// Entity::timer holds a DoorState. Without this flag, it holds the tick at which pre-movement ends, and
+/// above that the state of at most one door.
 inline constexpr uint8_t kDoorStateFlag = kTimerReusedFlag;
+
+inline bool has_door_state(const Entity& pedestrian) {
+  return (pedestrian.flags & kDoorStateFlag) != 0 || pedestrian.timer > kStartTickMask;
+}
 
 /// The pedestrian steps backwards to let an opposed stream pass.
 inline constexpr uint8_t kRetreatingFlag = 0x40;

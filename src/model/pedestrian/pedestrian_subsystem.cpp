@@ -108,7 +108,7 @@ void initialize_pedestrian(const RunRules& rules, Tick tick, Entity& pedestrian)
   const uint64_t seed = rules.definition.seed;
   pedestrian.speed = static_cast<uint16_t>(population.draw_speed_mm_per_s(cohort, seed, pedestrian.id));
   const Tick delay = population.draw_start_delay(cohort, seed, pedestrian.id);
-  pedestrian.timer = delay == 0 ? 0 : tick + delay;
+  pedestrian.timer = delay == 0 ? 0 : std::min(tick + delay, kStartTickMask);
   const VehicleRules& vehicles = get_vehicle_rules(rules);
   if (vehicles.has_lanes() && vehicles.is_on_lanes(pedestrian.position)) {
     pedestrian.flags |= Entity::kWideFlag;

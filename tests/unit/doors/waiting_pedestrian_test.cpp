@@ -1,9 +1,6 @@
 // Pedestrians before a door whose start delay is not over (journal/bugs/F8-waiting-pedestrians-at-doors.md).
 
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
-
-#include "support/crowd_simulation.h"
+#include "random_sketch.h"
 
 namespace throng {
 namespace {
@@ -18,7 +15,7 @@ std::string make_room_with_door(std::string_view flow_limit, const std::string& 
       flow_limit, format_rectangle(19, 4, 20, 6.5), groups);
 }
 
-TEST(KnownIssueTest, WaitingPedestriansDoNotBlockADoorWhoseLimitIsNotReached) {
+TEST(WaitingPedestrianTest, WaitingPedestriansDoNotBlockADoorWhoseLimitIsNotReached) {
   const auto count_ticks = [](std::string_view flow_limit) {
     const std::string groups = fmt::format(
         "{{id: crowd, area: {}, count: 300}}, {{id: waiting, area: {}, count: 10, start_delay: 500}}",
@@ -33,10 +30,10 @@ TEST(KnownIssueTest, WaitingPedestriansDoNotBlockADoorWhoseLimitIsNotReached) {
     return static_cast<double>(tick_count);
   };
   const double time_ratio = count_ticks("10") / count_ticks("null");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(time_ratio, 1.3), "time_ratio");
+  EXPECT_LT(time_ratio, 1.3);
 }
 
-TEST(KnownIssueTest, ADoorCountsWaitingPedestriansThatSwayOverItsLineOnce) {
+TEST(WaitingPedestrianTest, ADoorCountsWaitingPedestriansThatSwayOverItsLineOnce) {
   const std::string groups =
       fmt::format("{{id: guests, area: {}, count: 300, start_delay: {{uniform: [0, 300]}}}}",
                   format_rectangle(0, 0, 14.9, 10));
@@ -48,7 +45,25 @@ TEST(KnownIssueTest, ADoorCountsWaitingPedestriansThatSwayOverItsLineOnce) {
     crossing_count = simulation.get_total().door_counts.get_entries().front().count;
   }
   // One that is pushed over 0.6 m beyond the line and back rightly counts three times.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(crossing_count, 303), "crossing_count");
+  EXPECT_LE(crossing_count, 303);
+}
+
+TEST(WaitingPedestrianTest, PedestriansWhoArePushedThroughADoorObeyItsLimit) {
+  constexpr double kFlowPerS = 2.5 * 0.4;
+  const std::string groups =
+      fmt::format("{{id: guests, area: {}, count: 300, start_delay: {{uniform: [0, 300]}}}}",
+                  format_rectangle(8, 0, 14.9, 10));
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    CrowdSimulation simulation(make_room_with_door("0.4", groups), seed);
+    std::vector<Tick> crossing_ticks;
+    while (!simulation.is_finished()) {
+      simulation.advance_tick();
+      for (const SparseCounts::Entry& entry : simulation.get_output().tally.door_counts.get_entries())
+        crossing_ticks.insert(crossing_ticks.end(), entry.count, simulation.get_tick());
+    }
+    EXPECT_EQ(simulation.get_agent_count(), 0) << "seed " << seed;
+    EXPECT_LE(measure_burst(crossing_ticks, kFlowPerS), 8) << "seed " << seed;
+  }
 }
 
 }  // namespace

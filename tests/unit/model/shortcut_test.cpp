@@ -87,5 +87,17 @@ TEST(Shortcuts, ChangeNoStepAmongPeopleWhoStand) {
   }
 }
 
+TEST(Shortcuts, ChangeNoStepOfWaitingPedestriansWhoArePushedThroughADoor) {
+  const auto box = ScenarioSketch::make_box;
+  ScenarioSketch sketch(0.2);
+  sketch.add_level("floor", 0, {box(0, 0, 16, 2)});
+  sketch.add_door("door", "floor", {{10, 0}, {10, 2}}, "flow_limit: 5");
+  sketch.add_area("exits", "out", "floor", box(15, 0, 16, 2));
+  sketch.add_area("groups", "crowd", "floor", box(0, 0, 8, 2), "count: 50");
+  sketch.add_area("groups", "waiting", "floor", box(8.5, 0, 9.95, 2),
+                  "count: 12, start_delay: {uniform: [30, 70]}");
+  expect_equal_steps_without_shortcuts(sketch.format_scenario(900), 800);
+}
+
 }  // namespace
 }  // namespace throng

@@ -69,6 +69,22 @@ TEST(Reach, HoldsAtLimitedExitsAndCounters) {
   }
 }
 
+TEST(Reach, HoldsWhereACrowdPushesWaitingPedestriansThroughLimitedDoors) {
+  const auto box = ScenarioSketch::make_box;
+  ScenarioSketch sketch(0.2);
+  sketch.add_level("floor", 0, {box(0, 0, 16, 3)});
+  sketch.add_door("south", "floor", {{10, 0}, {10, 1.5}}, "flow_limit: 5");
+  sketch.add_door("north", "floor", {{10, 1.5}, {10, 3}}, "flow_limit: 0.5");
+  sketch.add_area("exits", "out", "floor", box(15, 0, 16, 3));
+  sketch.add_area("groups", "crowd", "floor", box(0, 0, 8, 3), "count: 80");
+  sketch.add_area("groups", "waiting", "floor", box(8.5, 0, 9.95, 3),
+                  "count: 18, start_delay: {uniform: [30, 90]}");
+  for (const uint32_t seed : list_test_seeds(2)) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    expect_rounds_equal_reference(CrowdSimulation(sketch.format_scenario(900), seed), 10, 700);
+  }
+}
+
 TEST(Reach, HoldsInNarrowPassages) {
   for (const uint32_t seed : list_test_seeds(1)) {
     for (const ClogLayout& layout : list_clog_layouts()) {

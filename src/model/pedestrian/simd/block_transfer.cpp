@@ -65,9 +65,12 @@ HWY_INLINE void load_part_agents(const BlockContext& context, Block& block, size
   block.wide_lanes |= get_lane_set(kI32, status.test_flags(Entity::kWideFlag)) << first_lane;
   block.flagged_lanes |= get_lane_set(kI32, status.test_flags(kRetreatingFlag | kPassingFlag)) << first_lane;
   // No step changes the metered level, so most of a queue needs no scalar code.
-  const I32 door_states = hn::IfThenElseZero(status.test_flags(kDoorStateFlag), status.timer);
+  const Mask32 is_timer_reused = status.test_flags(kDoorStateFlag);
+  const I32 door_states = hn::IfThenElseZero(is_timer_reused, status.timer);
   const I32 door_bits = hn::And(door_states, set_i32((1 << DoorState::kMeteredShift) - 1));
-  block.flagged_lanes |= get_lane_set(kI32, door_bits != hn::Zero(kI32)) << first_lane;
+  block.flagged_lanes |= get_lane_set(kI32, hn::Or(door_bits != hn::Zero(kI32),
+                                                   hn::AndNot(is_timer_reused, test_high_timer_bits(status))))
+                         << first_lane;
   block.metered_lanes |= get_lane_set(kI32, door_bits != door_states) << first_lane;
   block.passing_lanes |= get_lane_set(kI32, hn::And(is_under_way, status.test_flags(kPassingFlag)))
                          << first_lane;

@@ -72,8 +72,8 @@ HWY_INLINE void visit_segments(const Group* groups, uint8_t group_count, const V
 
 /// The record of `pedestrian`, or an excluded one if it has a DoorState.
 HWY_INLINE const CellRecord* find_record(const CellSegments& segments, const Entity& pedestrian) {
-  return HWY_LIKELY((pedestrian.flags & kDoorStateFlag) == 0) ? &segments.ensure_record(pedestrian.location)
-                                                              : &segments.get_excluded_record();
+  return HWY_LIKELY(!has_door_state(pedestrian)) ? &segments.ensure_record(pedestrian.location)
+                                                 : &segments.get_excluded_record();
 }
 
 /// A fixed `kLineCount` avoids a mispredicted loop exit.

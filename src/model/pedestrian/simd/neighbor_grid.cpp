@@ -211,6 +211,7 @@ class EntityReader {
                                            I32 last_step, I32 classes, Tick tick) {
     Mask32 is_busy = hn::Or(hn::Or(test_under_way(status, tick), test_under_way(steered, tick)),
                             steered.test_bits(0xFF, kDoorStateFlag | kRetreatingFlag | kPassingFlag));
+    is_busy = hn::Or(is_busy, test_high_timer_bits(steered));
     if (is_neighbor_count_due(tick))
       is_busy = hn::Or(is_busy, test_started(steered, tick + kWakingLeadTicks));
     const Mask32 is_idle =
