@@ -36,12 +36,18 @@ HWY_INLINE uint8_t raise_level(const Terrain& terrain, const Entity& follower, c
   const FloatVector offset = compute_offset(get_plane_position(follower), position);
   const float distance_mm = compute_length(offset);
   const uint8_t leader_level = get_door_state(leader).metered_level;
-  const bool is_followed = leader_level > level && distance_mm < kQueueLinkRangeMm &&
-                           compute_dot(heading, offset) > kMinFollowingCosine * distance_mm &&
-                           std::abs(follower.position.z - leader.position.z) < kQueueLinkRangeMm &&
-                           compute_dot(heading, get_heading_vector(leader.heading)) > kMinFollowingCosine &&
-                           has_line_of_sight(terrain, follower, position, leader.location);
-  return is_followed ? leader_level : level;
+  if (leader_level <= level || distance_mm >= kQueueLinkRangeMm ||
+      compute_dot(heading, offset) <= kMinFollowingCosine * distance_mm ||
+      std::abs(follower.position.z - leader.position.z) >= kQueueLinkRangeMm)
+    return level;
+  const float alignment = compute_dot(heading, get_heading_vector(leader.heading));
+  const bool is_aligned = alignment > kMinFollowingCosine;
+  // A queue bends into its opening. The level falls there, so that no cycle of such links sustains it.
+  const bool is_bend = alignment > 0 && leader_level > level + 1 &&
+                       get_route_state(follower).option == get_route_state(leader).option;
+  if (!(is_aligned || is_bend) || !has_line_of_sight(terrain, follower, position, leader.location))
+    return level;
+  return is_aligned ? leader_level : leader_level - 1;
 }
 
 /// Contains the lanes of the scaled `offsets` that raise_level finds ahead along `heading`.

@@ -55,6 +55,10 @@ inline constexpr float kQueuedWeight = 2.17F;
 /// these two values.
 inline constexpr float kMeteredFreeWeight = 4;
 inline constexpr float kMeteredJamWeight = 4.5F;
+/// It also falls to zero at this much more headway than elsewhere, since walls lower the front weight.
+inline constexpr float kMeteredGapMm = 300;
+/// Beyond that gap the step rises this much faster than elsewhere, so that the queue can feed a high limit.
+inline constexpr float kMeteredHeadwayGain = 1.3F;
 
 /// With at least kQuantizedNeighborCount neighbours and a free step of kQuantizedFreeStepMm, a step changes
 /// by multiples of kStepQuantumMm per axis, which keeps deltas small.

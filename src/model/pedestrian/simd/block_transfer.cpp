@@ -71,7 +71,9 @@ HWY_INLINE void load_part_agents(const BlockContext& context, Block& block, size
   block.flagged_lanes |= get_lane_set(kI32, hn::Or(door_bits != hn::Zero(kI32),
                                                    hn::AndNot(is_timer_reused, test_high_timer_bits(status))))
                          << first_lane;
-  block.metered_lanes |= get_lane_set(kI32, door_bits != door_states) << first_lane;
+  // The holder of a grant closes up, or a high limit would not be reached.
+  const Mask32 has_grant = hn::And(door_bits, set_i32((1 << DoorSegment::kColorCount) - 1)) != hn::Zero(kI32);
+  block.metered_lanes |= get_lane_set(kI32, hn::AndNot(has_grant, door_bits != door_states)) << first_lane;
   block.passing_lanes |= get_lane_set(kI32, hn::And(is_under_way, status.test_flags(kPassingFlag)))
                          << first_lane;
   if (has_ranks) draw_noise(context, block, first_lane, status.get_stalls(), load_ids(get_agent));

@@ -198,10 +198,12 @@ HWY_INLINE F32 compute_forward_step(const Block& block, const PairSums& sums, si
 }
 
 /// `step` of a pedestrian in the queue of a stated flow limit.
-HWY_INLINE F32 compute_metered_step(const PairSums& sums, F32 step) {
+HWY_INLINE F32 compute_metered_step(const Block& block, const PairSums& sums, size_t lane, F32 step) {
+  const F32 headway_step = compute_headway_step(block, sums.headway_mm - set_f32(kMeteredGapMm), lane);
   const F32 share = (set_f32(kMeteredJamWeight) - sums.front_weight) *
                     set_f32(1 / (kMeteredJamWeight - kMeteredFreeWeight));
-  return step * clamp_lanes(share, hn::Zero(kF32), set_f32(1));
+  return clamp_lanes(headway_step * set_f32(kMeteredHeadwayGain), hn::Zero(kF32), step) *
+         clamp_lanes(share, hn::Zero(kF32), set_f32(1));
 }
 
 /// The target step to the right of `direction`.
@@ -230,7 +232,7 @@ HWY_INLINE PartVector compute_target_step(const Block& block, const PairSums& su
   F32 forward = compute_forward_step(block, sums, lane, crowding);
   if (block.metered_lanes != 0) [[unlikely]] {
     forward = hn::IfThenElse(make_mask(kF32, block.metered_lanes >> lane),
-                             compute_metered_step(sums, forward), forward);
+                             compute_metered_step(block, sums, lane, forward), forward);
   }
   forward = hn::IfThenElse(is_ranked, hn::Max(forward, set_f32(kRankedStepMm)), forward);
   forward = hn::IfThenElse(make_mask(kF32, block.retreating_lanes >> lane), set_f32(-kRankedStepMm), forward);
@@ -326,9 +328,10 @@ HWY_INLINE void store_proposed_steps(const BlockContext& context, Block& block, 
   hn::Store(hn::IfThenElseZero(is_mobile, step.x), kF32, block.proposed_step_x.data() + lane);
   hn::Store(hn::IfThenElseZero(is_mobile, step.y), kF32, block.proposed_step_y.data() + lane);
   if (context.is_stall_due) {
-    const auto is_queued =
-        hn::Or(compute_headway_step(block, sums.queue_headway_mm, lane) < set_f32(kQueuedStepMm),
-               sums.queue_weight > set_f32(kQueuedWeight));
+    const F32 headway_mm = hn::IfThenElse(make_mask(kF32, block.metered_lanes >> lane),
+                                          sums.headway_mm - set_f32(kMeteredGapMm), sums.queue_headway_mm);
+    const auto is_queued = hn::Or(compute_headway_step(block, headway_mm, lane) < set_f32(kQueuedStepMm),
+                                  sums.queue_weight > set_f32(kQueuedWeight));
     block.queued_lanes |= get_lane_set(kF32, is_queued) << lane;
     block.meeting_lanes |= sums.meeting_lanes << lane;
   }

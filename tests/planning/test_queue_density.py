@@ -1,0 +1,52 @@
+"""The density of a queue at a limited exit (journal/bugs/F9-queue-at-limit-too-dense.md)."""
+
+import json
+import statistics
+from pathlib import Path
+
+import pytest
+import shapely
+from shapely.affinity import rotate
+from throng_cli import run_throng
+
+# In persons per square metre, from docs/model.md.
+MAX_QUEUE_DENSITY = 5
+
+
+def measure_peak_densities(directory: Path, max_start_delay_s: float) -> list[float]:
+    """For six seeds of 300 people before a gate of 1.2 m in a plan that is rotated by 30 degrees."""
+
+    def format_rotated(area: shapely.Geometry) -> str:
+        return str(shapely.to_wkt(rotate(area, 30, origin=(0, 0)), rounding_precision=3))
+
+    walkable_area = shapely.box(-20, -50, 20, -30).union(shapely.box(-0.6, -30, 0.6, -27))
+    gate_area = shapely.box(-0.6, -27.5, 0.6, -27)
+    scenario = {
+        "levels": [{"id": "ground", "walkable": format_rotated(walkable_area)}],
+        "exits": [{"id": "gate", "area": format_rotated(gate_area), "flow_limit": 0.08}],
+        "groups": [
+            {
+                "id": "crowd",
+                "count": 300,
+                "start_delay": {"uniform": [0, max_start_delay_s]},
+                "area": format_rotated(shapely.box(-20, -50, 20, -35)),
+            }
+        ],
+    }
+    path = directory / "scenario.json"
+    densities = []
+    for seed in range(1, 7):
+        path.write_text(json.dumps(scenario | {"seed": seed}))
+        output_directory = directory / f"run-{seed}"
+        run_throng("reference", path, "--ticks", 3000, "--threads", 1, "--output", output_directory)
+        densities.append(json.loads(run_throng("report", output_directory, "--json"))["peak_density"])
+    return densities
+
+
+def test_queue_at_an_oblique_limited_gate_keeps_the_documented_density(tmp_path: Path) -> None:
+    assert statistics.mean(measure_peak_densities(tmp_path, 120)) <= MAX_QUEUE_DENSITY
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue F9")
+def test_crowd_that_arrives_at_once_never_exceeds_the_documented_density(tmp_path: Path) -> None:
+    assert max(measure_peak_densities(tmp_path, 0)) <= MAX_QUEUE_DENSITY
