@@ -18,6 +18,10 @@
 - **Rejected.** The share of the ends that reach the bounds, alone: in crops of Monaco and Porto Alegre it is about as high for circles as for squares on the coast.
 - **Second regression.** A village leaves all corners of its box empty, so any three dead ends made it a polygon. The inner ends must now also outnumber those on the bounds
   (`ADeadEndOfAVillageIsNoExitAlthoughTheCornersOfItsBoundsAreEmpty`). The counts below predate this.
+- **Third regression.** A village with more dead ends than leaving streets, or a coast with several quays, was still a polygon. Now three of the inner ends must be main roads, and span at least 135 degrees
+  from the map's centre (`MinorDeadEndsAllRoundAVillageDoNotMakeItsQuayAnExit`, `MainRoadsThatEndAtOneCoastOfAVillageAreNoExits`). A false exit shortens the evacuation, so it is worse than a missing one.
+  In crops of Monaco and Porto Alegre, a span of 120 degrees kept 91% of the exits that circles and diamonds had by inference, and one of 180 degrees 66%; with either, no square was a polygon.
+  Main roads that end all round a peninsula cannot be told from a cut without the coastline: `OsmBoundaryKnownIssueTest.MainRoadsThatEndRoundAPeninsulaAreNoExits`.
 - **Remainder.** The file does not contain the polygon, so this is an inference. Of the circles and diamonds from those maps that had lost exits, 43 of 48 have at least their former number again.
   1 of 72 squares is mistaken for a polygon, and has the false exits of F5.
   Minor streets that cross the polygon inside the box have no exits, as before.

@@ -78,6 +78,19 @@ std::vector<bool> find_outer_ends(std::span<const PointLine> features, std::span
   return is_outer;
 }
 
+bool are_on_one_side(std::span<const Point2> points, const Point2& center) {
+  const double min_cosine = make_direction(3.0 / 16).x;
+  for (int index = 0; index < kOutlineDirectionCount; ++index) {
+    const Vector2 direction = make_direction(1.0 * index / kOutlineDirectionCount);
+    if (std::ranges::all_of(points, [&](const Point2& point) {
+          const Vector2 offset = convert_to_vector(point) - convert_to_vector(center);
+          return offset.dot(direction) >= min_cosine * offset.get_length();
+        }))
+      return true;
+  }
+  return false;
+}
+
 int count_occupied_corners(std::span<const PointLine> features, const Box2& box) {
   // The sum of a point's distances from the two sides, as shares of the box; 0.293 on the ellipse.
   constexpr double kMaxCornerDistance = 0.275;

@@ -29,6 +29,9 @@ struct DeadEnd {
 std::vector<bool> find_outer_ends(std::span<const PointLine> features, std::span<const PointLine> obstacles,
                                   std::span<const DeadEnd> ends);
 
+/// Whether `points` span less than three eighths of a turn, seen from `center`, as those of a coast do.
+bool are_on_one_side(std::span<const Point2> points, const Point2& center);
+
 /// The number of corners of `box` in which a whole feature lies, well outside the inscribed ellipse.
 int count_occupied_corners(std::span<const PointLine> features, const Box2& box);
 

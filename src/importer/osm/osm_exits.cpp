@@ -23,7 +23,7 @@ constexpr double kOutlineMarginShare = 0.02;
 constexpr double kMaxMinorMarginM = 50;
 /// How far from the ways a polygon may touch its box, as a share of the map's diagonal.
 constexpr double kPolygonMarginShare = 0.1;
-/// The least number of streets that end on the outline, inside the bounds, for a cut along a polygon.
+/// The least number of main roads that end on the outline, inside the bounds, for a cut along a polygon.
 constexpr int kMinPolygonEndCount = 3;
 /// The cosine of the widest angle at which the two carriageways of a road meet.
 constexpr double kMinCarriagewayCosine = 0.7;
@@ -173,19 +173,25 @@ class ExitChooser {
                             const std::unordered_set<int64_t>& outer_node_ids) const {
     int bounds_end_count = 0;
     int inner_end_count = 0;
+    std::vector<Point2> main_end_points;
     for (const WayPoint& entry : way_points_) {
       if (entry.way->properties.rank < 2) continue;
       if (is_on_bounds(entry)) {
         ++bounds_end_count;
       } else if (outer_node_ids.contains(entry.get_node_id())) {
         ++inner_end_count;
+        if (entry.way->properties.rank == 3) main_end_points.push_back(entry.get_point());
       }
     }
     const Box2 box = box_.get_grown(std::lround(kPolygonMarginShare * diagonal_m_ * kMillimetresPerMetre));
     const Box2 bounds = compute_area_box(map_.bounds);
     const std::array is_side_reached = {box.min.x <= bounds.min.x, box.min.y <= bounds.min.y,
                                         box.max.x >= bounds.max.x, box.max.y >= bounds.max.y};
-    if (inner_end_count < kMinPolygonEndCount || std::ranges::count(is_side_reached, true) < 2) return false;
+    // Minor streets end all round a town, and main roads can end along its coast.
+    if (std::ssize(main_end_points) < kMinPolygonEndCount ||
+        are_on_one_side(main_end_points, get_box_center(box_)) ||
+        std::ranges::count(is_side_reached, true) < 2)
+      return false;
     // A polygon leaves most corners of its box empty, so each occupied one is evidence of a cut along the
     // box. A village in a box leaves them empty too, so the inner ends must at least be the majority.
     return 2 * inner_end_count > std::max(2, count_occupied_corners(features, bounds)) * bounds_end_count;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "map_builder.h"
 #include "support/evacuation.h"
 #include "support/seed_range.h"
@@ -21,6 +23,8 @@ class OsmBoundaryTest : public OsmImportTest {
     }
   }
 };
+
+using OsmBoundaryKnownIssueTest = OsmBoundaryTest;
 
 constexpr double kBlockSideM = 100;
 
@@ -139,6 +143,42 @@ TEST_F(OsmBoundaryTest, ADeadEndOfAVillageIsNoExitAlthoughTheCornersOfItsBoundsA
   for (const double y : {0, 150}) map.add_way({{-300, y}, {-400, y}}, "highway=residential");
   map.add_way({{0, 0}, {0, -150}}, "highway=secondary");
   expect_exits(map, {{-150, 599}, {0, 599}, {599, 300}}, format_bounds(-600, -500, 600, 600));
+}
+
+/// A grid of 600 x 300 m, from which one street leaves the bounds to the north and one to the east.
+MapBuilder make_village() {
+  MapBuilder map;
+  for (const double x : {-300, -150, 0, 150, 300})
+    map.add_way({{x, 0}, {x, 150}, {x, 300}}, "highway=residential");
+  for (const double y : {0, 150, 300})
+    map.add_way({{-300, y}, {-150, y}, {0, y}, {150, y}, {300, y}}, "highway=residential");
+  map.add_way({{0, 300}, {0, 700}}, "highway=residential");
+  map.add_way({{300, 300}, {700, 300}}, "highway=residential");
+  return map;
+}
+
+TEST_F(OsmBoundaryTest, MinorDeadEndsAllRoundAVillageDoNotMakeItsQuayAnExit) {
+  MapBuilder map = make_village();
+  for (const double y : {0, 150, 300}) map.add_way({{-300, y}, {-400, y}}, "highway=residential");
+  for (const double x : {-300, -150, 150, 300}) map.add_way({{x, 0}, {x, -150}}, "highway=residential");
+  map.add_way({{0, 0}, {0, -150}}, "highway=secondary");
+  expect_exits(map, {{0, 599}, {599, 300}}, format_bounds(-600, -500, 600, 600));
+}
+
+TEST_F(OsmBoundaryTest, MainRoadsThatEndAtOneCoastOfAVillageAreNoExits) {
+  MapBuilder map = make_village();
+  for (const double x : {-300, -150, 0, 150, 300}) map.add_way({{x, 0}, {x, -150}}, "highway=secondary");
+  expect_exits(map, {{0, 599}, {599, 300}}, format_bounds(-600, -500, 600, 600));
+}
+
+TEST_F(OsmBoundaryKnownIssueTest, MainRoadsThatEndRoundAPeninsulaAreNoExits) {
+  MapBuilder map = make_village();
+  for (const double x : {-150, 300}) map.add_way({{x, 0}, {x, -150}}, "highway=secondary");
+  map.add_way({{300, 0}, {550, -150}}, "highway=secondary");
+  for (const double y : {0, 300}) map.add_way({{-300, y}, {-400, y + 100}}, "highway=secondary");
+  const std::string objects = format_bounds(-600, -500, 600, 600) + map.format_objects();
+  const size_t exit_count = import_objects(objects, {.agent_count = 20}).exits.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(exit_count, 2), "exit_count");
 }
 
 TEST_F(OsmBoundaryTest, MainRoadsLeaveAPolygonWhoseBoxIsTheBounds) {
