@@ -3,7 +3,7 @@
 - **Found by:** the tester of limits (a model).
 - **How it showed:** When 92 nodes joined 8, commits stopped for up to 30 s, and healthy nodes timed out up to 306 times.
 - **Cause:** At each change of the membership, one handler had every run choose its holders and call each new node. Their audits then all started in the same turn of the event loop. Each timeout was a further change.
-- **The same mistake elsewhere:** The loads of a new leader, the audits for a drain or a departure, the periodic scrubs, and the retries of initial scrubs.
+- **The same mistake elsewhere:** The loads and the manifests of a new leader, the audits for a drain or a departure, the periodic scrubs, and the retries of initial scrubs.
 - **Fix:** All of these are tasks of one `BroadcastPacer`, which starts about 256 calls per 10 ms. Running runs and uploads bypass it, and queued runs precede those that have ended.
   A run has at most one waiting task of each kind. Until it has examined the members, its audit counts as pending, and it releases no node.
 - **Rejected:** A limit on the calls in flight, which one hung node would exhaust. Skipping the nodes whose inventory lacks the run would save most calls of a scale-out, but not those of a failure or a takeover.
@@ -18,4 +18,5 @@
   | The only coordinator restarts | 1.7 s | 15 s |
 
 - **Cost:** The leader makes at most about 25,000 such calls per second, so an audit of 1,000 runs on 100 nodes takes at least 4 s.
+- **Remains:** One `RunSweeper::sweep_runs` sends every lifecycle to all nodes that have just joined (`KnownIssueTest.OneSweepDoesNotSendAllLifecyclesToAllNewNodes`). The gaps above include that.
 - **Test:** `BroadcastPacingTest` counts the requests of any 10 ms with 100 runs and 40 nodes: under 700 after a scale-out, a restart and a departure, and 4,000 to 7,200 without the pacer.

@@ -23,6 +23,7 @@
   For 4, dropping the pending ticks: the last host has their batch, and if they are recomputed ones, a later leader would replace committed ticks by records that have left. Counting one host as durable would break P1.
 - **Failed attempts:** 2 did not show while two holders of the history were late, because the unconfirmed status kept the nodes.
 - **Cost:** The failure of a leaving node repeats the audits of the other leaving nodes. In case 2, the nodes exit with 3 at their timeout unless a second host can store.
-- **Remains:** A fork that is still copying its shared ticks when the disks fill keeps the leaving nodes until their timeout. Departures and drains also skip a run whose spec or history failed to load; this was not tried.
+- **Remains:** A fork that is still copying its shared ticks when the disks fill keeps the leaving nodes until their timeout
+  (`KnownIssueTest.AForkThatIsLoadingWhenTheDisksFillKeepsNoLeavingNode`). Departures and drains also skip a run whose spec or history failed to load; this was not tried.
 - **Tests:** `LeavingNodesCopyAgainIfTheirTargetsGetNoticeAndThenFail`, `LeavingNodesWaitForHistoryThatIsNotLoadedYet`, `test_nodes_that_all_get_sigterm_do_not_wait_for_a_target`,
   `AHostWithSpaceGetsARunningRunFromFullDisks` and `LeavingNodesStayIfAScrubFindsTheirCopiesDamaged`.

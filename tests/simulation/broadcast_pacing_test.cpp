@@ -1,5 +1,9 @@
 // An event that concerns every listed run makes the leader call runs x nodes, but not at once.
 
+#include <gtest/gtest-spi.h>
+
+#include <ranges>
+
 #include "protocol/common/messenger.h"
 #include "simulation/run_list_fixture.h"
 
@@ -23,11 +27,20 @@ class ManyRunCluster : public TestCluster {
       run_until_finished(run);
       forget_run(run);
     }
+    // A new leader then reads the specs of the others together, when all nodes have registered.
+    options.ticks_per_second = 0.1;
+    submit_and_wait(*this, reference, kRunCount + 1);
     get_system().send_listener = [this](const Address&, const Address&, const Message& message) {
       const auto envelope = parse_message<wire::Envelope>(message.envelope);
       if (envelope.has_inventory_request() || envelope.has_scrub_request())
         ++request_counts_[get_time() / 10ms];
+      manifest_counts[get_time()] += envelope.has_store_manifest_request() ? 1 : 0;
+      lifecycle_counts[get_time()] += envelope.sweep_request().lifecycles_size();
     };
+  }
+
+  void add_nodes() {
+    while (get_nodes().size() < kNodeCount) add_node(fmt::format("host-{}", get_nodes().size()));
   }
 
   /// Returns the most requests of one interval, from the previous call until all runs are audited.
@@ -44,6 +57,10 @@ class ManyRunCluster : public TestCluster {
     return peak_count;
   }
 
+  /// By the instant at which they were sent.
+  std::map<Time, int> manifest_counts;
+  std::map<Time, int> lifecycle_counts;
+
  private:
   const std::shared_ptr<const ReferenceRun> short_run_ = make_square_run(1, 3, 20'000);
   std::map<int64_t, size_t> request_counts_;
@@ -52,14 +69,15 @@ class ManyRunCluster : public TestCluster {
 SIMULATION_TEST(BroadcastPacingTest, NoEventMakesTheLeaderCallAllNodesForAllRunsAtOnce) {
   constexpr size_t kMaxPeakCount = 700;
   ManyRunCluster cluster;
-  while (cluster.get_nodes().size() < kNodeCount)
-    cluster.add_node(fmt::format("host-{}", cluster.get_nodes().size()));
+  cluster.add_nodes();
   EXPECT_LT(cluster.count_peak_requests(), kMaxPeakCount) << "after a scale-out";
 
   Server& coordinator = cluster.get_coordinators()[0];
   cluster.stop_server(coordinator);
+  cluster.manifest_counts.clear();
   cluster.start_server(coordinator);
   EXPECT_LT(cluster.count_peak_requests(), kMaxPeakCount) << "after a restart of the leader";
+  EXPECT_LT(std::ranges::max(cluster.manifest_counts | std::views::values), 150);
 
   for (const int node : {0, 1}) cluster.give_notice(cluster.get_nodes()[node]);
   cluster.run_until("the nodes exit",
@@ -67,6 +85,15 @@ SIMULATION_TEST(BroadcastPacingTest, NoEventMakesTheLeaderCallAllNodesForAllRuns
   for (const int node : {0, 1}) EXPECT_TRUE(cluster.get_nodes()[node].has_exited_as_dispensable);
   for (RunId run = 1; run <= kRunCount; ++run) cluster.check_disks(run, 2);
   EXPECT_LT(cluster.count_peak_requests(), kMaxPeakCount) << "after a departure";
+}
+
+// L6.
+SIMULATION_TEST(KnownIssueTest, OneSweepDoesNotSendAllLifecyclesToAllNewNodes) {
+  ManyRunCluster cluster;
+  cluster.add_nodes();
+  cluster.run_for(5s);
+  const int peak_count = std::ranges::max(cluster.lifecycle_counts | std::views::values);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(peak_count, 2200), "peak_count");
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 // A node that gets SIGTERM hands over its regions and records, and then exits.
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/metadata_loss_fixture.h"
 
 namespace throng {
@@ -157,6 +159,24 @@ SIMULATION_TEST(NoticeTest, AHostWithSpaceGetsARunningRunFromFullDisks) {
     cluster.check_disks(kRun, 1);
     cluster.finish_run();
   }
+}
+
+// departure-gaps.
+SIMULATION_TEST(KnownIssueTest, AForkThatIsLoadingWhenTheDisksFillKeepsNoLeavingNode) {
+  GrownCluster cluster(0);
+  const auto fork = make_closure_run(cluster.reference, 100);
+  cluster.get_system().send_listener = [&](const Address&, const Address&, const Message& message) {
+    if (parse_message<wire::Envelope>(message.envelope).store_frames_run() != kFork) return;
+    for (const NodeId node : kFirstNodes) cluster.get_nodes()[node].disk.is_full = true;
+  };
+  cluster.submit_run(*fork, fork->make_fork_request(kFork, cluster.options, kRun, 100));
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.get_nodes()[0].disk.is_full);
+  cluster.add_node("new-host");
+  cluster.run_for(5s);
+  remove_with_notice(cluster, kFirstNodes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_nodes()[0].has_exited_as_dispensable),
+                          "has_exited_as_dispensable");
 }
 
 SIMULATION_TEST(NoticeTest, AHostWithSpaceGetsACopyFromFullDisks) {

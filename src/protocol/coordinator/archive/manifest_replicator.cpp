@@ -22,9 +22,7 @@ ManifestReplicator::ManifestReplicator(Environment& environment, const NodeClien
       manifest_(std::move(manifest)),
       handle_answer_(std::move(handle_answer)),
       seed_(compute_checksum(view_as_bytes(manifest_.entry().world_hash()))),
-      scheduler_(environment) {
-  update_holders();
-}
+      scheduler_(environment) {}
 
 void ManifestReplicator::set_manifest(wire::Manifest manifest) {
   const bool has_same_files = manifest.entry().catalog_hash() == manifest_.entry().catalog_hash();

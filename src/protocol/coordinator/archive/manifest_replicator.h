@@ -17,7 +17,7 @@ class ManifestReplicator {
   const wire::Manifest& get_manifest() const { return manifest_; }
   void set_manifest(wire::Manifest manifest);
 
-  /// Replaces holders that can no longer store; call it when the membership changes.
+  /// Chooses the holders, and replaces those that can no longer store; call it when the membership changes.
   void update_holders();
   /// Has `node`, if it is a holder, read its copies and replace those that are damaged.
   void scrub_copies(NodeId node);

@@ -80,6 +80,8 @@ class RunArchive {
   void open_view(const Callback<RunView>& callback) const;
   /// `compared` is the loaded archive of RecordQuery::compared_run, or null. Both need a record catalog.
   void read_records(RecordQuery query, RunArchive* compared, Callback<std::vector<Bytes>> callback);
+  /// As in RunSource, which must have the spec.
+  void update_manifest(const wire::RunEntry& stored_entry, uint32_t list_index);
   void handle_membership_change();
   /// Whether the holders, the scrubs and the search for batches do not reflect the membership yet.
   bool has_unexamined_members() const { return has_unexamined_members_; }

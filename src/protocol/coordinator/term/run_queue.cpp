@@ -108,7 +108,7 @@ void RunQueue::update_archives() {
     const auto archive = archives_.find(get_run_id(entry));
     if (archive == archives_.end()) continue;
     const uint32_t index = list_indices_.try_emplace(archive->first, entry_index).first->second;
-    if (archive->second->get_source().has_spec()) archive->second->get_source().update_manifest(entry, index);
+    if (archive->second->get_source().has_spec()) archive->second->update_manifest(entry, index);
   }
 }
 
