@@ -1,5 +1,5 @@
 #include "query/run_transfer.h"
-#include "simulation/cluster_fixture.h"
+#include "simulation/cluster_state.h"
 
 namespace throng {
 namespace {
@@ -12,10 +12,15 @@ constexpr RunId kUploadedRun = 2;
 /// Copies the finished TestCluster::kRun to kUploadedRun, through the calls that the HTTP routes make.
 class UploadClient final : public TransferTarget {
  public:
-  explicit UploadClient(TestCluster& cluster) : cluster_(cluster) {
+  explicit UploadClient(TestCluster& cluster)
+      : UploadClient(cluster, cluster.reference, cluster.reference.get_definition()) {}
+
+  /// `reference` is that of TestCluster::kRun, whose ticks are uploaded under `definition`.
+  UploadClient(TestCluster& cluster, const ReferenceRun& reference, const RunDefinition& definition)
+      : cluster_(cluster), reference_(reference) {
     RunOptions options;
     options.is_uploaded = true;
-    cluster.submit_run(cluster.reference, cluster.reference.make_request(kUploadedRun, options));
+    cluster.submit_run(reference, {kUploadedRun, definition, options});
     cluster.run_until_answered(kUploadedRun);
     cluster.call_leader([this](Coordinator& leader, const Callback<>& callback) {
       leader.open_run(TestCluster::kRun,
@@ -31,12 +36,11 @@ class UploadClient final : public TransferTarget {
   void upload_run() {
     constexpr Tick kWindowTickCount = 70;
     const auto source = make_run_reader(
-        cluster_.reference.get_definition(),
-        parse_catalog(cluster_.reference.get_world()->get_catalog_bytes()),
+        reference_.get_definition(), parse_catalog(reference_.get_world()->get_catalog_bytes()),
         [this](const auto& visit) { visit(history_); }, std::make_shared<Source>(cluster_));
-    for (Tick tick_count = 0; tick_count < cluster_.reference.get_tick_count();) {
+    for (Tick tick_count = 0; tick_count < reference_.get_tick_count();) {
       try {
-        for (tick_count = start_attempt(); tick_count < cluster_.reference.get_tick_count();) {
+        for (tick_count = start_attempt(); tick_count < reference_.get_tick_count();) {
           history_.limit_committed_ticks(tick_count + kWindowTickCount);
           transfer_run(*source, {kUploadedRun, generation_, tick_count, 1}, *this,
                        [&](Tick copied_tick_count, Tick) { tick_count = copied_tick_count; });
@@ -113,7 +117,7 @@ class UploadClient final : public TransferTarget {
     });
     generation_ = start.generation;
     // Only a run that has finished meanwhile is refused.
-    return refusal.empty() ? start.tick_count : cluster_.reference.get_tick_count();
+    return refusal.empty() ? start.tick_count : reference_.get_tick_count();
   }
 
   void send_part(UploadPart part) {
@@ -130,6 +134,7 @@ class UploadClient final : public TransferTarget {
   }
 
   TestCluster& cluster_;
+  const ReferenceRun& reference_;
   History history_;
   Generation generation_{};
 };
@@ -158,6 +163,58 @@ SIMULATION_TEST(UploadTest, SurvivesCrashesOfNodesAndLeaders) {
     EXPECT_EQ(cluster.finish_run(kUploadedRun).committed_tick_count, cluster.reference.get_tick_count());
     cluster.read_tick(kUploadedRun, 100, std::nullopt);
   }
+}
+
+/// Uploads the ticks of `reference` under `definition`, and then removes all copies of their states.
+void upload_and_lose_states(TestCluster& cluster, const ReferenceRun& reference,
+                            const RunDefinition& definition) {
+  cluster.submit_run(reference, reference.make_request(TestCluster::kRun, cluster.options));
+  cluster.finish_run();
+  UploadClient(cluster, reference, definition).upload_run();
+  cluster.run_until_finished(kUploadedRun);
+  cluster.has_damaged_disks = true;
+  for (Server& node : cluster.get_nodes()) cluster.stop_server(node);
+  for (Server& node : cluster.get_nodes()) {
+    std::erase_if(node.disk.files, [](const auto& file) {
+      return file.first.find(fmt::format("{:016x}/state-", kUploadedRun)) != std::string::npos;
+    });
+    cluster.start_server(node);
+  }
+}
+
+SIMULATION_TEST(UploadTest, LostTicksPastTheEndOfATrappedRunAreRecomputed) {
+  TestCluster cluster({2, 2, 1});
+  const std::shared_ptr<const World>& world = get_test_run(0).get_world();
+  RunDefinition trapped = get_test_run(0).get_definition();
+  trapped.last_tick = 100;
+  for (const char* const id : {"first", "second"}) add_closure(trapped, *world, id, 5);
+  RunDefinition reopened = trapped;
+  add_opening(reopened, *world, "first", 100);
+  const ReferenceRun reference(world, reopened);
+  ASSERT_LT(ReferenceRun(world, trapped).get_tick_count(), reference.get_tick_count());
+  upload_and_lose_states(cluster, reference, trapped);
+  cluster.read_tick(kUploadedRun, 100);
+  cluster.run_until_replicated();
+  EXPECT_EQ(cluster.run_until_finished(kUploadedRun).committed_tick_count, 101);
+}
+
+SIMULATION_TEST(UploadTest, ARecomputationWithoutProgressIsNotRepeatedWithoutLimit) {
+  TestCluster cluster({2, 2, 1});
+  // No node computes a tick after this one.
+  RunDefinition definition = cluster.reference.get_definition();
+  definition.last_tick = 40;
+  upload_and_lose_states(cluster, cluster.reference, definition);
+  // The failed recomputation is logged as an error.
+  cluster.disable_checks();
+  const uint64_t first_generation = read_cluster_state(cluster).last_generation();
+  cluster.run_for(1min);
+  const uint64_t last_generation = read_cluster_state(cluster).last_generation();
+  ASSERT_GT(last_generation, first_generation);
+  cluster.run_for(1min);
+  EXPECT_EQ(read_cluster_state(cluster).last_generation(), last_generation);
+  const RunStatus status = cluster.find_run_status(kUploadedRun).value();
+  EXPECT_EQ(status.state, RunState::kFinished);
+  EXPECT_EQ(status.waiting_reason, "");
 }
 
 /// Calls `disturb` with the holders of a region before part `part_index` of the second window or later is

@@ -15,6 +15,10 @@
 
 namespace throng {
 
+/// Whether the run ends with `summary`. Ticks that it already has are recomputed even past the end of its
+/// definition, which an upload does not check.
+bool is_final_tick(const Model& model, RunArchive& archive, const TickSummary& summary);
+
 /// The leader's part in one generation: it starts the nodes as GenerationStart has planned, and then turns
 /// their reports into ticks for the committer and its commits into grants. It never repairs anything: any
 /// failure ends it.

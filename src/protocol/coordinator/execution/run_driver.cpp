@@ -10,6 +10,9 @@ namespace {
 
 /// A run fails after this many generations in a row that fail without committing a tick.
 constexpr int kMaxConsecutiveFailureCount = 3;
+/// A run or its recomputation fails when a goal that was reached is due this often again, while the
+/// membership does not change.
+constexpr int kMaxRepeatedGoalCount = 5;
 /// A standby replaces a leader that lacks memory after about 5 s.
 constexpr Duration kTakeoverTimeout = std::chrono::seconds(30);
 /// A recomputation is abandoned when the copies return, unless it is within this many ticks of them.
@@ -166,8 +169,7 @@ void RunDriver::choose_goal() {
     // After the last tick, only its commit mark may be missing.
     if (is_completed_ && committer_.describe_wait()) return;
     if (committer_.count_pending_ticks() > kMaxPendingTickCount) return;
-    return start_generation(tick_count,
-                            is_cancelled_or_failed() ? final_count - 1 : archive_.get_definition().last_tick);
+    return start_generation(tick_count, is_cancelled_or_failed() ? final_count - 1 : kNoTick);
   }
   Repairer& repairer = archive_.get_repairer();
   if (!final_audit_number_) {
@@ -192,6 +194,14 @@ void RunDriver::choose_goal() {
 }
 
 void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
+  // The nodes compute no later tick, although an upload may have one.
+  last_tick = std::min(last_tick, archive_.get_definition().last_tick);
+  const uint64_t version = node_client_.get_membership().get_version();
+  if (std::exchange(membership_version_, version) != version) repeated_goal_counts_.clear();
+  if (is_completed_ && ++repeated_goal_counts_[{start_tick_count, last_tick}] > kMaxRepeatedGoalCount) {
+    return end_run(fmt::format("{} generations from tick {} have ended without progress",
+                               kMaxRepeatedGoalCount, start_tick_count));
+  }
   is_busy_ = true;
   archive_.allocate_generation(scheduler_.guard_callback([=, this](Generation generation) {
     is_busy_ = false;
@@ -200,8 +210,7 @@ void RunDriver::start_generation(Tick start_tick_count, Tick last_tick) {
     const Tick tick_count = is_extending_ ? committer_.get_durable_tick_count() : start_tick_count;
     const TickSummary last =
         tick_count > 0 ? archive_.get_history().get_summary(tick_count - 1) : TickSummary();
-    const bool is_final =
-        tick_count > 0 && planner_->get_model().is_finished(last.tick, last.tally, last.progress);
+    const bool is_final = tick_count > 0 && is_final_tick(planner_->get_model(), archive_, last);
     if (is_final) committer_.set_final_tick(tick_count - 1);
     is_completed_ = is_final || tick_count > last_tick;
     if (is_completed_) return;

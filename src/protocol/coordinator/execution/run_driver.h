@@ -84,6 +84,10 @@ class RunDriver {
   /// The nodes that have failed a generation since the last commit, by host.
   std::map<std::string, std::set<NodeId>> failed_nodes_;
   std::optional<DelayedRetry> delayed_retry_;
+  /// The generations that have followed a completed one at `membership_version_`, by the arguments of
+  /// start_generation.
+  std::map<std::pair<Tick, Tick>, int> repeated_goal_counts_;
+  uint64_t membership_version_ = 0;
   /// The generations that have ended since the last commit.
   int uncommitted_generation_count_ = 0;
   Tick earlier_computed_tick_count_ = crash_guard_.get_tick_count();

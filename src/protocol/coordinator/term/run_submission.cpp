@@ -89,6 +89,22 @@ void validate_fork(RunArchive& parent, const RunDefinition& definition, Tick tic
   throw UnavailableError("tick {} of the parent is not committed", tick);
 }
 
+/// Whether `definition` has an event at or after `tick`. Such a run cannot end earlier for lack of progress.
+bool has_later_event(const RunDefinition& definition, Tick tick) {
+  return !definition.events.empty() && definition.events.back().tick >= tick;
+}
+
+/// The first tick below `tick_count` at which `model` ends a run with the summaries of `history`.
+std::optional<Tick> find_final_tick(const Model& model, const SharedHistory& history, Tick tick_count) {
+  for (Tick tick = 0; tick < tick_count; ++tick) {
+    // The event loop writes the history, so the lock is held for one tick only.
+    const TickSummary summary =
+        history.read_history([tick](const History& locked) { return locked.get_summary(tick, false); });
+    if (model.is_finished(tick, summary.tally, summary.progress)) return tick;
+  }
+  return std::nullopt;
+}
+
 uint64_t compute_definition_checksum(const RunDefinition& definition) {
   return compute_checksum(view_as_bytes(serialize_run_definition(definition)));
 }
@@ -159,6 +175,8 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
   /// Held, so that an eviction from the cache does not matter.
   SharedFile world;
   SharedFile catalog;
+  /// Only for a fork that omits its parent's later events, and may therefore end before its tick.
+  std::shared_ptr<const SharedHistory> parent_history;
 
   /// A callback that runs `step`, and ends the submission if that throws.
   template <typename Step>
@@ -214,6 +232,9 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       RunArchive& parent = queue.get_archive(request.fork->ancestors.front());
       if (!parent.is_loaded()) return false;
       validate_fork(parent, request.definition, request.fork->tick);
+      if (has_later_event(parent.get_definition(), request.fork->tick) &&
+          !has_later_event(request.definition, request.fork->tick))
+        parent_history = parent.get_committer().get_shared_history();
       *spec.mutable_ancestors() = parent.get_lineage();
       spec.set_parent_history_tag(parent.get_spec().history_tag());
       spec.set_retained_tick_count(parent.get_history().get_retention().recent_tick_count);
@@ -289,6 +310,28 @@ struct RunSubmitter::Submission : std::enable_shared_from_this<Submission> {
       throw InputError("world {} is invalid: {}", entry.world_hash(), error.what());
     }
     if (spec.has_run_directory()) return store_spec(&Submission::list_run);
+    parent_history ? check_fork_end() : extract_catalog();
+  }
+
+  void check_fork_end() {
+    submitter.scheduler_.run_task(
+        Executor::kSmallRead,
+        [file = world, definition = request.definition, history = parent_history, tick = request.fork->tick] {
+          return find_final_tick(Model(view_world(file), definition), *history, tick);
+        },
+        make_step([this](const TaskResult<std::optional<Tick>>& final_tick) {
+          if (!final_tick.error.empty())
+            throw UnavailableError("cannot find the end of the fork's definition: {}", final_tick.error);
+          if (final_tick.value) {
+            throw InputError(
+                "the fork's tick is {}, but without the parent's later events the run ends at tick {}",
+                request.fork->tick, *final_tick.value);
+          }
+          extract_catalog();
+        }));
+  }
+
+  void extract_catalog() {
     submitter.files_.extract_catalog(
         world, make_step([this](const Hash128& hash, const FileCache::FileResult& result) {
           if (!result.value) throw UnavailableError("cannot extract the catalog: {}", result.error);
