@@ -16,7 +16,7 @@ void finish_first_run(TestCluster& cluster) {
   cluster.run_for(5s);
 }
 
-// lost-cancellation.
+// lost-cancellation, where the coordinators lose their copy too.
 SIMULATION_TEST(KnownIssueTest, ACancellationAcknowledgedWithoutNodesSurvivesARestore) {
   TestCluster cluster({3, 3, 1});
   cluster.options.ticks_per_second = 2;

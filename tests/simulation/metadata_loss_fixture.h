@@ -19,13 +19,16 @@ inline std::vector<Server*> list_manifest_holders(TestCluster& cluster, RunId ru
   return holders;
 }
 
-/// Restarts the cluster with `metadata`, and without `absent_nodes`.
+/// Restarts the cluster with `metadata`, and without `absent_nodes`. The coordinators lose their file of
+/// cancellations, so that only the nodes can restore one.
 inline void restore_metadata(TestCluster& cluster, const std::map<std::string, std::string>& metadata,
                              const std::vector<Server*>& absent_nodes = {},
                              Duration duration = std::chrono::seconds(10)) {
   visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
   cluster.run_for(std::chrono::seconds(2));
   cluster.restore_metadata(metadata);
+  for (Server& coordinator : cluster.get_coordinators())
+    coordinator.disk.files.erase("/coordinator/cancellations");
   visit_servers(cluster, [&](Server& server) {
     if (std::ranges::count(absent_nodes, &server) == 0) cluster.start_server(server);
   });

@@ -76,6 +76,7 @@ class CoordinatorMachine final : public Coordinator {
         node_client_(environment, messenger_, membership_, config.max_table_send_bytes),
         run_table_(leadership_, metadata_store),
         fence_(environment, config, messenger_, leadership_, run_table_),
+        cancellations_(environment, config),
         follower_(environment, leadership_, messenger_, files_),
         updates_(environment, 1ms, [this] { update_runs(); }),
         scheduler_(environment) {
@@ -158,7 +159,8 @@ class CoordinatorMachine final : public Coordinator {
       check_listed_run(run);
       if (run_table_.cancel_run(run)) term_->queue.stop_run(run);
       const auto is_on_nodes = [this, run] {
-        return !term_->queue.is_manifest_updating(run) && term_->queue.get_sweeper().is_spread(run);
+        return !cancellations_.is_writing() && !term_->queue.is_manifest_updating(run) &&
+               term_->queue.get_sweeper().is_spread(run);
       };
       store_edits_on_nodes(is_on_nodes, answer);
     });
@@ -248,7 +250,7 @@ class CoordinatorMachine final : public Coordinator {
   /// What exists only while this coordinator leads.
   struct TermState {
     explicit TermState(CoordinatorMachine& process)
-        : queue(process.environment_, process.node_client_, process.run_table_,
+        : queue(process.environment_, process.node_client_, process.run_table_, process.cancellations_,
                 process.config_.max_rollback_tick_count,
                 [&process](RunId run) { return process.make_archive(run); }),
           submitter(process.environment_, process.node_client_, process.run_table_, process.files_, queue),
@@ -486,6 +488,9 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void update_runs() {
+    // Without a leader's URL, a standby's state may have edits of its own term that were never stored.
+    if (term_ || !leadership_.get_state().leader_url().empty())
+      cancellations_.add_cancellations(term_ ? run_table_.get_stored_entries() : run_table_.get_entries());
     if (!term_) return;
     membership_.set_draining(run_table_.list_draining_nodes());
     term_->queue.update_runs();
@@ -562,6 +567,7 @@ class CoordinatorMachine final : public Coordinator {
   NodeClient node_client_;
   RunTable run_table_;
   ClusterFence fence_;
+  CancellationFile cancellations_;
   HistoryFollower follower_;
   LoadBudget load_budget_{environment_};
   std::unique_ptr<TermState> term_;

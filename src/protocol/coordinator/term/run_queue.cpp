@@ -60,9 +60,11 @@ NodeState get_node_state(const Member& member, bool is_drained) {
 }  // namespace
 
 RunQueue::RunQueue(Environment& environment, NodeClient& node_client, RunTable& run_table,
-                   Tick max_rollback_tick_count, ArchiveFactory make_archive)
+                   const CancellationFile& cancellations, Tick max_rollback_tick_count,
+                   ArchiveFactory make_archive)
     : node_client_(node_client),
       run_table_(run_table),
+      cancellations_(cancellations),
       make_archive_(std::move(make_archive)),
       sweeper_(environment, node_client, run_table, archives_),
       run_scheduler_(environment, node_client, archives_, max_rollback_tick_count,
@@ -120,9 +122,15 @@ void RunQueue::reload_run(RunId run) {
 
 bool RunQueue::restore_cancellation(const wire::RunEntry& entry) {
   const RunId run = get_run_id(entry);
-  const wire::RunLifecycle& lifecycle = sweeper_.get_lifecycle(run);
-  if (!lifecycle.has_cancelled_tick_count() || is_inferred(entry)) return false;
-  const Tick tick_count = lifecycle.cancelled_tick_count();
+  std::optional<Tick> cancelled_count = cancellations_.find_tick_count(run);
+  // The run of a run directory resumes after a cancellation.
+  if (cancelled_count && (!archives_.contains(run) || !archives_.at(run)->get_source().has_spec() ||
+                          archives_.at(run)->get_spec().has_run_directory()))
+    cancelled_count.reset();
+  if (const wire::RunLifecycle& lifecycle = sweeper_.get_lifecycle(run); lifecycle.has_cancelled_tick_count())
+    cancelled_count = std::max(cancelled_count.value_or(0), lifecycle.cancelled_tick_count());
+  if (!cancelled_count || is_inferred(entry)) return false;
+  const Tick tick_count = *cancelled_count;
   if (run_table_.cancel_run(run)) stop_run(run);
   if (get_run_state(entry) != RunState::kCancelled || entry.marked_tick_count() >= tick_count) return false;
   run_table_.raise_watermark(run, tick_count);

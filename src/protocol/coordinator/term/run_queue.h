@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/coordinator/cluster/cancellation_file.h"
 #include "protocol/coordinator/term/departure_tracker.h"
 #include "protocol/coordinator/term/drain_tracker.h"
 
@@ -19,7 +20,7 @@ class RunQueue {
   using ArchiveFactory = std::function<std::unique_ptr<RunArchive>(RunId)>;
 
   RunQueue(Environment& environment, NodeClient& node_client, RunTable& run_table,
-           Tick max_rollback_tick_count, ArchiveFactory make_archive);
+           const CancellationFile& cancellations, Tick max_rollback_tick_count, ArchiveFactory make_archive);
 
   /// Acts on changes of the membership and of the listed runs. Call it after each, and periodically.
   void update_runs();
@@ -60,8 +61,8 @@ class RunQueue {
   /// RunArchive::is_committing_after_end, unless no commit can complete for lack of placement nodes.
   bool awaits_last_commit(RunId run) const;
   void update_archives();
-  /// Applies a cancellation that the nodes have reported. Returns whether that raised the tick counts of
-  /// `entry`.
+  /// Applies a cancellation that the nodes or `cancellations_` have. Returns whether that raised the tick
+  /// counts of `entry`.
   bool restore_cancellation(const wire::RunEntry& entry);
   /// Applies what the archive of `entry` has found to its state.
   void update_state(const wire::RunEntry& entry, RunArchive& archive);
@@ -76,6 +77,7 @@ class RunQueue {
 
   NodeClient& node_client_;
   RunTable& run_table_;
+  const CancellationFile& cancellations_;
   const ArchiveFactory make_archive_;
   RunArchives archives_;
   RunSweeper sweeper_;
