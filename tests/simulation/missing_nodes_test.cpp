@@ -180,12 +180,9 @@ SIMULATION_TEST(UnlistedRunsTest, NoRunIsUnknownWhileItsDrainingHoldersAreDown) 
   auto& nodes = cluster.get_nodes();
   submit_and_wait(cluster, *reference, 5);
   cluster.finish_run(5);
-  for (const NodeId node : {NodeId{2}, NodeId{3}}) {
-    EXPECT_EQ(request_drain(cluster, node), "");
-    wait_until_drained(cluster, node);
-  }
-  // Without other hosts, the drained nodes store runs again.
+  // Without other hosts, the drains do not finish, and their nodes store runs.
   for (const size_t index : {0, 1}) cluster.stop_server(nodes[index]);
+  for (const NodeId node : {NodeId{2}, NodeId{3}}) EXPECT_EQ(request_drain(cluster, node), "");
   submit_and_wait(cluster, *reference, 6);
   cluster.forget_run(6);
   const auto metadata =

@@ -261,15 +261,30 @@ SIMULATION_TEST(NoticeTest, NodesWaitForRunsThatTheMetadataStoreHasLost) {
   check_handover(cluster, kFirstNodes, 2);
 }
 
-SIMULATION_TEST(NoticeTest, DrainedNodesTakeOverIfNoOthersRemain) {
+SIMULATION_TEST(NoticeTest, DrainingNodesTakeOverIfNoOthersRemain) {
+  GrownCluster cluster(2);
+  give_notice(cluster, kFirstNodes);
+  cluster.run_until("the notices have arrived", [&] {
+    return std::ranges::all_of(
+        kFirstNodes, [&](NodeId node) { return find_node_state(cluster, node) == NodeState::kDraining; });
+  });
+  for (const NodeId node : {NodeId(2), NodeId(3)})
+    cluster.find_leader()->get_coordinator().set_draining(node, true, [](const std::exception_ptr&) {});
+  check_handover(cluster, kFirstNodes, 2);
+  EXPECT_EQ(find_node_state(cluster, NodeId(2)), NodeState::kDraining);
+}
+
+SIMULATION_TEST(NoticeTest, DrainedNodesTakeOverOnlyAfterTheirDrainsAreUndone) {
   GrownCluster cluster(2);
   for (const NodeId node : {NodeId(2), NodeId(3)}) {
     request_drain(cluster, node);
     wait_until_drained(cluster, node);
   }
   give_notice(cluster, kFirstNodes);
+  cluster.run_for(30s);
+  for (const NodeId node : kFirstNodes) ASSERT_NE(cluster.get_nodes()[node].process, nullptr) << node;
+  for (const NodeId node : {NodeId(2), NodeId(3)}) request_drain(cluster, node, false);
   check_handover(cluster, kFirstNodes, 2);
-  EXPECT_EQ(find_node_state(cluster, NodeId(2)), NodeState::kDraining);
 }
 
 /// All hosts but one or two get notice during a run. Each of the others may be down or full for a while.

@@ -492,8 +492,13 @@ class CoordinatorMachine final : public Coordinator {
     if (term_ || !leadership_.get_state().leader_url().empty())
       cancellations_.add_cancellations(term_ ? run_table_.get_stored_entries() : run_table_.get_entries());
     if (!term_) return;
-    membership_.set_draining(run_table_.list_draining_nodes());
+    const auto apply_drains = [this] {
+      membership_.set_draining(run_table_.list_draining_nodes(), run_table_.list_finished_drains());
+    };
+    apply_drains();
     term_->queue.update_runs();
+    // The update may have finished a drain.
+    apply_drains();
   }
 
   void check_members() {

@@ -425,7 +425,7 @@ std::vector<PlannerNode> Membership::list_copy_targets() const {
   };
   if (!nodes.empty() || std::ranges::none_of(members_, is_handing_over)) return nodes;
   for (const auto& [id, member] : members_) {
-    if (member.can_store()) nodes.push_back(make_planner_node(member));
+    if (accepts_records(member)) nodes.push_back(make_planner_node(member));
   }
   return nodes;
 }
@@ -457,7 +457,18 @@ void Membership::report_failed_call(const NodeLink& link) {
   record_change();
 }
 
-void Membership::set_draining(std::span<const NodeId> nodes) {
+void Membership::set_draining(std::span<const NodeId> nodes, std::set<NodeId> drained_nodes) {
+  if (drained_nodes != drained_nodes_) {
+    // A change makes all audits outdated, and the end of a drain normally affects no target.
+    const auto list_target_ids = [this] {
+      std::vector<NodeId> ids;
+      for (const PlannerNode& node : list_copy_targets()) ids.push_back(node.id);
+      return ids;
+    };
+    const std::vector<NodeId> previous_ids = list_target_ids();
+    drained_nodes_ = std::move(drained_nodes);
+    if (list_target_ids() != previous_ids) record_change();
+  }
   if (std::ranges::equal(nodes, draining_nodes_)) return;
   draining_nodes_.assign(nodes.begin(), nodes.end());
   for (auto& [id, member] : members_)
@@ -484,7 +495,7 @@ std::vector<PlannerNode> Membership::list_placement_nodes(const std::function<bo
   for (const bool includes_draining : {false, true}) {
     std::vector<PlannerNode> nodes;
     for (const auto& [id, member] : members_) {
-      if (member.can_store() && !member.is_leaving && (includes_draining || !member.is_draining) &&
+      if (accepts_records(member) && !member.is_leaving && (includes_draining || !member.is_draining) &&
           (!filter || filter(id)))
         nodes.push_back(make_planner_node(member));
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -61,7 +62,8 @@ class Membership {
   /// Notes that a call on the link has failed, until a probe of it succeeds.
   void report_failed_call(const NodeLink& link);
   const LinkMonitor& get_links() const { return links_; }
-  void set_draining(std::span<const NodeId> nodes);
+  /// `drained_nodes` are those of `nodes` whose drains have finished.
+  void set_draining(std::span<const NodeId> nodes, std::set<NodeId> drained_nodes);
   /// Notes that the reachable members have two copies of everything.
   void record_full_replication();
   /// Notes how long `node` took to answer a client's read, or to fail it.
@@ -83,10 +85,11 @@ class Membership {
   Time get_registration_time() const { return registration_time_; }
 
   /// The members that may receive copies of what is stored: the placement nodes. If there are none while a
-  /// node is leaving, all that can store, so that the last host gets a copy and pending commits complete.
+  /// node is leaving, all that accept records, so that the last host gets a copy and pending commits
+  /// complete.
   std::vector<PlannerNode> list_copy_targets() const;
-  /// The members that satisfy `filter` and should receive new records: those that can store, are not leaving,
-  /// and are not draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
+  /// The members that satisfy `filter` and should receive new records: those that accept records, are not
+  /// leaving, and are not draining unless fewer than two hosts would remain. Empty with fewer than two hosts.
   std::vector<PlannerNode> list_placement_nodes(const std::function<bool(NodeId)>& filter = nullptr) const;
   /// Those of all placement nodes. Every writer separates its copies by these, whichever nodes it uses.
   const FailureDomains& get_failure_domains() const;
@@ -111,6 +114,10 @@ class Membership {
   Duration get_link_timeout() const { return quarantines_.get_link_timeout(detector_.get_timeout()); }
 
  private:
+  /// A drained node accepts none, because the operator may erase it at any time.
+  bool accepts_records(const Member& member) const {
+    return member.can_store() && !drained_nodes_.contains(member.id);
+  }
   Member& edit_member(NodeId node);
   Member* register_member(const wire::Envelope& envelope);
   void update_member(Member& member, const wire::Heartbeat& heartbeat);
@@ -145,6 +152,7 @@ class Membership {
   RunExclusions exclusions_;
   LinkMonitor links_{messenger_, members_};
   std::vector<NodeId> draining_nodes_;
+  std::set<NodeId> drained_nodes_;
   uint64_t version_ = 0;
   /// Cached for a value of `version_`.
   mutable std::optional<std::pair<uint64_t, FailureDomains>> failure_domains_;

@@ -85,12 +85,17 @@ bool RunTable::has_node_expired(NodeId node) const {
   return std::ranges::count(leadership_.get_state().expired_nodes(), node) > 0;
 }
 
-std::set<NodeId> RunTable::list_released_nodes() const {
+std::set<NodeId> RunTable::list_finished_drains() const {
   const wire::ClusterState& state = leadership_.get_state();
   std::set<NodeId> nodes;
   for (const uint32_t node : state.draining_nodes()) nodes.insert(NodeId(node));
   for (const uint32_t node : state.unfinished_drains()) nodes.erase(NodeId(node));
-  for (const uint32_t node : state.expired_nodes()) nodes.insert(NodeId(node));
+  return nodes;
+}
+
+std::set<NodeId> RunTable::list_released_nodes() const {
+  std::set<NodeId> nodes = list_finished_drains();
+  for (const uint32_t node : leadership_.get_state().expired_nodes()) nodes.insert(NodeId(node));
   return nodes;
 }
 
@@ -223,14 +228,6 @@ void RunTable::finish_drain(NodeId node) {
   wire::ClusterState& state = leadership_.edit_state();
   if (erase_node(*state.mutable_unfinished_drains(), node))
     state.set_drain_version(state.drain_version() + 1);
-}
-
-void RunTable::reopen_drain(NodeId node) {
-  wire::ClusterState& state = leadership_.edit_state();
-  if (std::ranges::count(state.draining_nodes(), node) <= std::ranges::count(state.unfinished_drains(), node))
-    return;
-  state.add_unfinished_drains(node);
-  state.set_drain_version(state.drain_version() + 1);
 }
 
 void RunTable::set_may_lack_writes(bool may_lack_writes) {

@@ -54,6 +54,8 @@ class RunTable {
   bool is_deletion_stored(const wire::RunEntry& entry) const;
   Incarnation get_current_incarnation() const { return get_incarnation(leadership_.get_state().term()); }
   std::vector<NodeId> list_draining_nodes() const;
+  /// Those of list_draining_nodes that may have been reported as drained.
+  std::set<NodeId> list_finished_drains() const;
   int64_t get_drain_version() const { return leadership_.get_state().drain_version(); }
   wire::DrainList get_stored_drain_list() const;
   bool has_node_expired(NodeId node) const;
@@ -112,9 +114,8 @@ class RunTable {
   void expire_node(NodeId node);
   /// A new drain is unfinished.
   void set_draining(NodeId node, bool is_draining, int64_t unix_time_us);
-  /// These do nothing unless `node` is draining.
+  /// Does nothing unless `node` is draining.
   void finish_drain(NodeId node);
-  void reopen_drain(NodeId node);
   void set_may_lack_writes(bool may_lack_writes);
   /// Returns false, and changes nothing, unless `list` is later than the state's and of this cluster. A list
   /// without an ID counts only for a store that lacked the nodes.

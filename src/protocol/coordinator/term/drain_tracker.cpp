@@ -61,10 +61,7 @@ void DrainTracker::update_drains() {
     departed_nodes_ = list_departed_nodes();
   }
   if (draining_nodes_.empty() && departed_nodes_.empty()) return audit_numbers_.clear();
-  if (are_draining_nodes_in_use()) {
-    for (const PlannerNode& node : membership_.list_copy_targets()) run_table_.reopen_drain(node.id);
-    return audit_numbers_.clear();
-  }
+  if (are_draining_nodes_in_use()) return audit_numbers_.clear();
   std::erase_if(audit_numbers_, [this](const auto& entry) { return !archives_.contains(entry.first); });
   for (const auto& [run, archive] : archives_) update_audit(*archive);
   for (const NodeId node : list_dispensable_nodes(draining_nodes_, run_table_.may_lack_ticks()))
