@@ -57,7 +57,8 @@ void set_etcd_successor_token(const std::filesystem::path& data_directory,
                               const std::optional<std::string>& token);
 std::optional<std::string> read_etcd_successor_token(const std::filesystem::path& data_directory);
 
-/// The values that a recovery imports. The file stays until the member's next start, for a repeated recovery.
+/// The values that a recovery imports. The file stays for a repeated recovery until the member's next start,
+/// or until its local cluster has started.
 inline std::filesystem::path get_etcd_import_path(const std::filesystem::path& data_directory) {
   return data_directory / "throng-import.json";
 }

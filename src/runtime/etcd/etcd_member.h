@@ -40,8 +40,11 @@ void check_etcd_options(const EtcdMemberConfig& config);
 
 /// Archives the data of a stopped member, and makes it the only member of an empty store, which the others
 /// then join. The values of an earlier release are imported. Throws InputError while another member runs with
-/// data.
+/// data. A failure that proves the data unreadable marks it as rejected.
 void recover_etcd_member(const EtcdMemberConfig& config);
+
+/// Without this space, a failure of etcd in `data_directory` says nothing about its data.
+bool has_etcd_start_space(const std::filesystem::path& data_directory);
 
 /// Frees the disk space that the member in `data_directory` holds back for a start on a full disk, if the
 /// disk is full.

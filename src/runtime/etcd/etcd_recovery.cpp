@@ -38,19 +38,29 @@ void save_earlier_release_values(const EtcdMemberConfig& config) {
   claim_listen_addresses(copy);
   fs::remove_all(copy.data_directory);
   fs::create_directory(copy.data_directory, config.data_directory);
-  fs::copy(config.data_directory / "member", copy.data_directory / "member", fs::copy_options::recursive);
+  const fs::path source = config.data_directory / "member";
+  std::error_code copy_error;
+  fs::copy(source, copy.data_directory / "member", fs::copy_options::recursive, copy_error);
   CommandLine command = make_etcd_command(copy, make_sole_member_cluster(copy));
   command.emplace_back("--force-new-cluster");
   std::optional<nlohmann::json> scan;
-  run_etcd_trial(copy, command, kRecoveryTimeout, [&](EtcdClient& member) {
+  const auto scan_values = [&](EtcdClient& member) {
     if (member.probe_read())
       scan = member.call_method("kv/range", make_scan_request(), Clock::now() + kRecoveryTimeout);
     return scan.has_value();
-  });
+  };
+  const bool is_unreadable =
+      copy_error ? copy_error == std::errc::io_error
+                 : run_etcd_trial(copy, command, kRecoveryTimeout, scan_values) == TrialOutcome::kExited;
+  const bool has_space = has_etcd_start_space(copy.data_directory);
   for (const fs::path& path : {copy.data_directory, socket_directory}) fs::remove_all(path);
   if (!scan) {
-    throw Error("etcd did not start from {}; if its data is damaged, move that directory away and repeat",
-                (config.data_directory / "member").string());
+    if (!has_space)
+      throw Error("the disk lacks the space to start etcd from a copy of {}; free 400 MB and repeat",
+                  source.string());
+    if (is_unreadable) mark_etcd_data_rejected(config.data_directory);
+    throw Error("etcd did not start from {}{}; if its data is damaged, move that directory away and repeat",
+                source.string(), copy_error ? ": " + copy_error.message() : "");
   }
   get_system_file_system().replace_file(get_etcd_import_path(config.data_directory),
                                         view_as_bytes(scan->dump()));
