@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "base/file_descriptor.h"
 #include "storage/file_system.h"
@@ -47,6 +48,23 @@ int64_t read_creation_time_ns(const fs::path& data_directory) {
   return read_file_times(data_directory / "member").first.count();
 }
 
+/// Frees the blocks after the last nonzero byte of the file, whose content stays the same. Errors are
+/// ignored, because the file may be damaged, and the file system may lack holes.
+void deallocate_trailing_zeros(const fs::path& path) {
+  constexpr off_t kChunkBytes = 1 << 20;
+  const int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC);
+  if (descriptor < 0) return;
+  const FileDescriptor file(descriptor, "cannot open " + path.string());
+  const std::string zeros(kChunkBytes, '\0');
+  std::string chunk = zeros;
+  for (off_t end = ::lseek(descriptor, 0, SEEK_END); end > 0;) {
+    const off_t offset = (end - 1) / kChunkBytes * kChunkBytes;
+    const off_t size = std::exchange(end, offset) - offset;
+    if (::pread(descriptor, chunk.data(), size, offset) != size || chunk != zeros) return;
+    ::fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size);
+  }
+}
+
 void rename_member_directory(const fs::path& data_directory, const fs::path& target) {
   const fs::path path = data_directory / "member";
   std::vector<std::string> foreign_names = get_system_file_system().list_directory(path);
@@ -56,6 +74,10 @@ void rename_member_directory(const fs::path& data_directory, const fs::path& tar
   std::erase(foreign_names, get_descriptor_path({}).filename());
   if (std::erase_if(foreign_names, is_own_entry) == 0) return;
   fs::remove_all(target);
+  // The member's next data needs the 128 MB that etcd has preallocated for these logs.
+  std::error_code error;
+  for (const fs::directory_entry& log : fs::directory_iterator(path / "wal", error))
+    deallocate_trailing_zeros(log.path());
   fs::rename(path, target);
   for (const std::string& name : foreign_names) {
     fs::create_directory(path, target);
