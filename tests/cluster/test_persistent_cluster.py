@@ -3,6 +3,7 @@
 import contextlib
 import csv
 import json
+import shutil
 import subprocess
 import urllib.request
 from pathlib import Path
@@ -181,3 +182,15 @@ def test_added_nodes_take_load_without_a_rollback(tmp_path):
     options = ["--ticks", digests.count("\n") - 2, "--threads", 2, "--digests-only"]
     run_throng("reference", tmp_path / "city/scenario.yaml", *options, "--output", tmp_path / "reference")
     assert run_throng("digest", tmp_path / "reference") == digests
+
+
+def test_a_node_that_is_added_under_a_drained_id_is_live(tmp_path):
+    directory = tmp_path / "cluster"
+    with start_cluster(directory, "--nodes", 4, "--threads", 1):
+        for node in (0, 3):
+            run_throng("cluster", "drain", "--dir", directory, "--node", node)
+    shutil.rmtree(directory / "nodes/3")
+    with start_cluster(directory, "--nodes", 3) as cluster:
+        run_throng("cluster", "add", "--dir", directory, "--nodes", 1)
+        wait_until(lambda: cluster.get_status().get("drained_nodes") == [0])
+        wait_until(lambda: [node["state"] for node in cluster.get_status().get("nodes", [])][3:] == ["live"])
