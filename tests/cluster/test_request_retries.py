@@ -59,3 +59,10 @@ def test_a_command_repeats_its_request_after_status_503(arguments):
     )
     assert result.returncode == EXIT_BAD_INPUT
     assert "final answer" in result.stderr
+
+
+def test_the_status_of_an_earlier_release_gets_an_explanation(monkeypatch):
+    monkeypatch.delitem(STATUS, "unlisted_run_count")
+    result = call_cluster_command(["list"], [])
+    assert result.returncode == 1
+    assert "if an earlier release runs there" in result.stderr

@@ -230,7 +230,15 @@ std::string ClusterClient::post_with_retries(const std::string& target, std::str
 }
 
 ClusterStatus ClusterClient::get_status() {
-  return json::parse(send_request("GET", "/status"));
+  const std::string body = send_request("GET", "/status");
+  try {
+    return json::parse(body);
+  } catch (const json::exception& error) {
+    throw Error(
+        "the cluster's status is not that of this release; if an earlier release runs there, stop its "
+        "processes first, locally with `throng cluster down` ({})",
+        error.what());
+  }
 }
 
 RunStatus ClusterClient::get_run_status(RunId run) {
