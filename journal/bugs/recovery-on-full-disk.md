@@ -7,4 +7,4 @@
 - **Fix:** A member is skipped only if `--recover` has marked its data as rejected: etcd exited on it with enough space, or reading it gave EIO. Any other failure ends the recovery.
   A local cluster keeps the import until it has started, and a repetition prefers it.
 - **Cost:** After a timeout or a signal of etcd, the operator repeats the recovery or moves the member's directory away.
-- **Tests:** `test_a_recovery_on_a_full_disk_can_be_repeated` and `test_a_recovery_skips_a_damaged_member` in `tests/cluster/test_full_disk_upgrade.py`.
+- **Tests:** `test_a_recovery_*` in `tests/cluster/test_full_disk_upgrade.py`.

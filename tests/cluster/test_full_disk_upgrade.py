@@ -77,6 +77,68 @@ def test_a_restore_needs_no_space_for_the_preallocated_logs(disk: Path, scenario
         original = member.rename(member.with_name("original"))
         subprocess.run(["cp", "-a", "--sparse=never", original, member], check=True)
         shutil.rmtree(original)
-    with fill_disk(disk, 200), start_cluster(disk / "cluster") as cluster:
-        assert len(list(disk.glob("cluster/etcd/*/member.replaced"))) == 3
+    with fill_disk(disk, 100), start_cluster(disk / "cluster") as cluster:
+        logs = list(disk.glob("cluster/etcd/*/member.replaced/wal/*.wal"))
+        assert [(log.stat().st_size, log.stat().st_blocks * 512 < 10**7) for log in logs] == [
+            (64 * 10**6, True)
+        ] * 3
         assert run_throng("digest", f"{cluster.url}/runs/{run.rpartition('/')[2]}") == digests
+
+
+def upgrade_and_move(disk: Path, target: Path) -> None:
+    """Starts the first release's cluster with full nodes, and copies it to `target`."""
+    with extract_release(FIRST_RELEASE, disk):
+        with fill_disk(disk, 280), start_cluster(disk / "cluster") as cluster:
+            wait_until(lambda: len(list(cluster.directory.glob("nodes/*/runs/*/manifest"))) == 9)
+            wait_until(lambda: len(list(cluster.directory.glob("etcd/*/member/throng.json"))) == 3)
+            assert {node["state"] for node in wait_until(lambda: cluster.get_status().get("nodes"))} == {
+                "disk_full"
+            }
+        subprocess.run(["cp", "-a", disk / "cluster", target], check=True)
+
+
+def test_a_cluster_that_was_upgraded_on_a_full_disk_can_be_moved(disk: Path, tmp_path: Path) -> None:
+    upgrade_and_move(disk, tmp_path / "moved")
+    check_definitions(tmp_path / "moved", disk / "expected")
+
+
+def remove_manifests(cluster_directory: Path) -> None:
+    for path in cluster_directory.glob("nodes/*/runs/*/manifest"):
+        path.unlink()
+
+
+def test_a_fork_with_a_reference_and_no_announcement_is_inferred(disk: Path, tmp_path: Path) -> None:
+    upgrade_and_move(disk, tmp_path / "moved")
+    remove_manifests(tmp_path / "moved")
+    fork_id = json.loads((disk / "expected/ids.json").read_text())["fork"]
+    with start_cluster(tmp_path / "moved") as cluster:
+        run_throng("cluster", "recover", "--cluster", cluster.url)
+        digests = run_throng("digest", f"{cluster.url}/runs/{fork_id}")
+    assert digests == (disk / "expected/fork-digest.csv").read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue move-from-full-disk")
+def test_a_cluster_whose_nodes_stored_nothing_since_the_upgrade_can_be_moved(
+    disk: Path, tmp_path: Path
+) -> None:
+    upgrade_and_move(disk, tmp_path / "moved")
+    remove_manifests(tmp_path / "moved")
+    with start_cluster(tmp_path / "moved") as cluster:
+        run_throng("cluster", "recover", "--cluster", cluster.url)
+    check_definitions(tmp_path / "moved", disk / "expected")
+
+
+def test_a_recovery_whose_other_members_did_not_start_imports_again(disk: Path) -> None:
+    with extract_release(FIRST_RELEASE, disk):
+        directories = [disk / f"cluster/etcd/{member}" for member in (1, 2)]
+        for directory in directories:
+            shutil.rmtree(directory)
+            directory.mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "tmpfs", directory], check=True)
+        result = call_throng("cluster", "recover", "--dir", disk / "cluster")
+        run_throng("cluster", "down", "--dir", disk / "cluster")
+        subprocess.run(["umount", "--lazy", *directories], check=True)
+        assert result.returncode != 0
+        remove_manifests(disk / "cluster")
+        run_throng("cluster", "recover", "--dir", disk / "cluster")
+        check_definitions(disk / "cluster", disk / "expected")

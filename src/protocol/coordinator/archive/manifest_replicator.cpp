@@ -11,6 +11,7 @@ constexpr Duration kStoreManifestTimeout = 2min;
 constexpr Duration kHolderRetryDelay = 2s;
 /// Each search for a file asks all nodes.
 constexpr Duration kSearchInterval = 5s;
+constexpr size_t kProvisionalHostCount = 3;
 
 }  // namespace
 
@@ -38,6 +39,33 @@ void ManifestReplicator::update_holders() {
   const auto get_rank = [this](NodeId node) { return mix_bits(seed_ + node); };
   for (const Member* const member : replace_holders(node_client_.get_membership(), holders_, get_rank))
     send_request(member->id);
+  // Only the first release stored no submission time.
+  if (holders_.empty() && manifest_.spec().submit_unix_time_us() == 0) send_provisional_copies();
+}
+
+void ManifestReplicator::send_provisional_copies() {
+  const Membership& membership = node_client_.get_membership();
+  std::set<std::string> hosts;
+  for (const NodeId node : provisional_nodes_) hosts.insert(membership.find_member(node)->host);
+  for (const auto& [id, member] : membership.get_members()) {
+    if (hosts.size() >= kProvisionalHostCount) return;
+    if (!member.can_compute() || member.is_draining || hosts.contains(member.host)) continue;
+    if (const auto entry = provisional_sessions_.find(id);
+        entry != provisional_sessions_.end() && entry->second == member.session)
+      continue;
+    provisional_sessions_[id] = member.session;
+    provisional_nodes_.insert(id);
+    hosts.insert(member.host);
+    wire::Envelope envelope;
+    *envelope.mutable_store_manifest_request()->mutable_manifest() = manifest_;
+    envelope.mutable_store_manifest_request()->set_omits_files(true);
+    node_client_.start_call(id, Channel::kControl, std::move(envelope), nullptr, kStoreManifestTimeout,
+                            scheduler_.guard_callback([this, node = id](const Reply& reply) {
+                              if (!reply.is_failed()) return;
+                              provisional_nodes_.erase(node);
+                              scheduler_.start_timer(kHolderRetryDelay, [this] { update_holders(); });
+                            }));
+  }
 }
 
 void ManifestReplicator::scrub_copies(NodeId node) {

@@ -42,12 +42,18 @@ class ManifestReplicator {
 
   void send_request(NodeId node, bool is_scrub = false);
   void accept_reply(NodeId node, const Reply& reply);
+  /// The first release stored its definitions only in the metadata store, whose copies and recoveries are
+  /// empty. So while there are no holders, nodes of three hosts get the manifest alone, even on full disks.
+  void send_provisional_copies();
 
   Environment& environment_;
   const NodeClient& node_client_;
   wire::Manifest manifest_;
   const std::function<void(const wire::StoreManifestResponse&)> handle_answer_;
   std::map<NodeId, Holder> holders_;
+  /// The session in which each node was sent a provisional copy, and the nodes that have not refused it.
+  std::map<NodeId, uint64_t> provisional_sessions_;
+  std::set<NodeId> provisional_nodes_;
   /// Orders the candidates, alike for all runs of a world, which so share its copies. It changes after a
   /// failure.
   uint64_t seed_;

@@ -36,7 +36,7 @@ void ManifestStore::store_manifest(const wire::StoreManifestRequest& request,
 }
 
 void ManifestStore::store_next_file(const std::shared_ptr<StoreCall>& call) {
-  if (call->hashes.empty() || call->response.is_deleted())
+  if (call->hashes.empty() || call->request.omits_files() || call->response.is_deleted())
     return call->responder.send_response({}, share_bytes(serialize_message(call->response)));
   const Hash128 hash = call->hashes.back();
   call->hashes.pop_back();
