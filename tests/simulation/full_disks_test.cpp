@@ -1,4 +1,4 @@
-// A change of leader while the disks of all nodes are full.
+// Requests and a change of leader while the disks of all nodes are full.
 
 #include <gtest/gtest-spi.h>
 
@@ -33,6 +33,30 @@ SIMULATION_TEST(FullDisksTest, ANewLeaderReportsItsLeaseAndTheMissingHosts) {
               testing::HasSubstr("working nodes on two hosts"));
   for (Server& node : cluster.get_nodes()) node.disk.is_full = false;
   cluster.finish_run();
+}
+
+SIMULATION_TEST(FullDisksTest, ChangesAreAcknowledgedOnlyWhenTwoHostsHaveWrittenThem) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.forget_run(TestCluster::kRun);
+  const auto count_acknowledgements = [&] {
+    const auto count = std::make_shared<int>(0);
+    const auto count_answer = [count](const std::exception_ptr& error) { *count += error ? 0 : 1; };
+    cluster.find_leader()->get_coordinator().cancel_run(TestCluster::kRun, count_answer);
+    cluster.find_leader()->get_coordinator().set_draining(NodeId(2), true, count_answer);
+    cluster.run_for(10s);
+    return *count;
+  };
+  for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
+  cluster.run_for(5s);
+  EXPECT_EQ(count_acknowledgements(), 0);
+  for (const int expected_count : {0, 2}) {
+    cluster.get_nodes()[expected_count / 2].disk.is_full = false;
+    cluster.run_for(5s);
+    EXPECT_EQ(count_acknowledgements(), expected_count);
+  }
+  lose_metadata_store(cluster);
+  EXPECT_EQ(cluster.find_run_status(TestCluster::kRun).value().state, RunState::kCancelled);
 }
 
 SIMULATION_TEST(KnownIssueTest, ANewLeaderServesARunningRunFromFullDisks) {

@@ -162,7 +162,8 @@ class CoordinatorMachine final : public Coordinator {
         return !cancellations_.is_writing() && !term_->queue.is_manifest_updating(run) &&
                term_->queue.get_sweeper().is_spread(run);
       };
-      store_edits_on_nodes(is_on_nodes, answer);
+      const bool is_cancelled = get_run_state(run_table_.get_entry(run)) == RunState::kCancelled;
+      store_edits_on_nodes(is_on_nodes, is_cancelled ? require_node_writes(answer) : answer);
     });
   }
 
@@ -392,7 +393,19 @@ class CoordinatorMachine final : public Coordinator {
   }
 
   void store_drains(const Callback<>& answer) {
-    store_edits_on_nodes([this] { return term_->queue.get_sweeper().is_drain_list_spread(); }, answer);
+    store_edits_on_nodes([this] { return term_->queue.get_sweeper().is_drain_list_spread(); },
+                         require_node_writes(answer));
+  }
+
+  /// Refuses to acknowledge an edit that the nodes have only in memory. A deletion needs no such check,
+  /// because it frees the space for its tombstone.
+  Callback<> require_node_writes(const Callback<>& answer) {
+    return [this, answer](const std::exception_ptr& error) {
+      if (error || !term_->queue.get_sweeper().are_changes_unwritten()) return answer(error);
+      answer(std::make_exception_ptr(UnavailableError(
+          "the request is in effect, but only etcd has stored it, because the nodes cannot write; free disk "
+          "space, and repeat it")));
+    };
   }
 
   void await_nodes(const std::function<bool()>& is_on_nodes, Time deadline, const Callback<>& answer) {

@@ -19,6 +19,7 @@ class LifecycleFile {
   wire::NodeList get_node_list() const;
   /// The forks whose references are durable.
   const std::set<RunId>& get_referenced_forks() const { return referenced_forks_; }
+  bool has_unwritten_changes() const { return has_unwritten_changes_; }
 
   void add_lifecycle(RunId run, const wire::RunLifecycle& update);
   void add_node_list(const wire::NodeList& update);

@@ -61,6 +61,7 @@ wire::StoreManifestResponse RunDirectories::store_manifest(const wire::Manifest&
 wire::RunInventory RunDirectories::list_runs(const wire::RunInventoryRequest& request) {
   const LifecycleFile& file = get_lifecycle_file();
   wire::RunInventory inventory;
+  inventory.set_has_unwritten_changes(file.has_unwritten_changes());
   inventory.mutable_lifecycles()->insert(file.get_lifecycles().begin(), file.get_lifecycles().end());
   *inventory.mutable_node_list() = file.get_node_list();
   inventory.mutable_node_list()->mutable_retired_nodes()->Add(retired_nodes_.begin(), retired_nodes_.end());
@@ -102,6 +103,7 @@ wire::SweepResponse RunDirectories::sweep_runs(const wire::SweepRequest& request
   thinned_tick_counts_ = {request.thinned_tick_counts().begin(), request.thinned_tick_counts().end()};
   remove_files(spdlog::level::warn);
   wire::SweepResponse response;
+  response.set_has_unwritten_changes(file.has_unwritten_changes());
   for (const auto& [run, removal] :
        decide_removals(stored_runs, file.get_lifecycles(), thinned_tick_counts_)) {
     if (removal.kind == RecordRemoval::Kind::kAwaitsCollection) response.add_uncollected_runs(run);
