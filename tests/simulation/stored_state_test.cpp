@@ -146,6 +146,27 @@ SIMULATION_TEST(StoredStateTest, ARunThatIsCancelledBeforeItsNextGenerationMarks
             read_stored_entry(cluster).watermark_tick_count());
 }
 
+SIMULATION_TEST(StoredStateTest, ARunOfAnotherModelIsReadableOnceItsLastTicksAreKnownToBeLost) {
+  TestCluster cluster({3, 3, 1});
+  auto& nodes = cluster.get_nodes();
+  cluster.start_run();
+  std::vector<decltype(nodes[0].disk.files)> backups;
+  for (const Server& node : nodes) backups.push_back(node.disk.files);
+  cluster.run_until_committed(kRun, 100);
+  cluster.forget_run(kRun);
+  cluster.disable_checks();
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (Server& node : nodes) node.disk.files = backups[node.id];
+  restart_with_other_model(cluster, {&nodes[2]});
+  cluster.run_for(1min);
+  EXPECT_THROW(open_run(cluster, kRun), UnavailableError);
+  cluster.start_server(nodes[2]);
+  cluster.run_for(1min);
+  ASSERT_NO_THROW(open_run(cluster, kRun));
+  cluster.read_tick(kRun, 20);
+  EXPECT_THAT(cluster.find_run_status(kRun)->error, testing::HasSubstr("no reachable copy"));
+}
+
 SIMULATION_TEST(StoredStateTest, AForkThatLosesEveryHistoryKeepsItsParentsRetention) {
   TestCluster cluster({3, 3, 1});
   cluster.options.retained_tick_count = 25;

@@ -225,7 +225,12 @@ class CoordinatorMachine final : public Coordinator {
 
   void open_run(RunId run, Callback<RunView> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
-      open_archive(run, answer, [answer](RunArchive& archive) { archive.open_view(answer); });
+      open_archive(run, answer, [this, answer](RunArchive& archive) {
+        // Only a run with lost summaries needs the list, which has a cost per node.
+        archive.open_view(archive.count_lost_summaries() > 0 && !run_table_.may_lack_writes() &&
+                              term_->queue.get_sweeper().get_registry().list_absent_nodes().empty(),
+                          answer);
+      });
     });
   }
 

@@ -76,8 +76,9 @@ class RunArchive {
   void mark_durable_ticks();
   /// Passes the last complete checkpoint to the repairer, and to those of later leaders.
   void set_checkpoint_tick(Tick tick);
-  /// Fails while ticks that clients were told of are missing from the history.
-  void open_view(const Callback<RunView>& callback) const;
+  /// Refuses a history that lacks reported ticks, unless they are lost for good: this build cannot recompute
+  /// them, `are_all_nodes_present`, and none has them.
+  void open_view(bool are_all_nodes_present, const Callback<RunView>& callback) const;
   /// `compared` is the loaded archive of RecordQuery::compared_run, or null. Both need a record catalog.
   void read_records(RecordQuery query, RunArchive* compared, Callback<std::vector<Bytes>> callback);
   /// As in RunSource, which must have the spec.
