@@ -67,5 +67,6 @@ end when it is decided, and are not in the tally, so the ticks that a fork share
 
 ## Limits
 
-- People who all have a setback in each of three or four successive windows, while nobody in the world leaves for 900 s, count only through the sum.
+- People who all have a setback in each of three or four successive windows, while nobody in the world leaves for 900 s, count only through the sum. Weights by ID keep
+  opposite movements from cancelling in it ([K25](bugs/K25-false-stall.md)).
 - A pedestrian who walks back and forth alone for ever counts as progress, and the run reaches its duration.

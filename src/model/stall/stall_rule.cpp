@@ -47,6 +47,15 @@ bool update_advance(const Mesh& mesh, Entity& agent, Tick tick) {
          step_mm >= kMinWalkingFraction * gait.compute_free_step(agent.speed, heading);
 }
 
+/// The x and y of `agent`, each with a weight from -1 to 1 that depends on its ID. Opposite movements, which
+/// cancel in the sums of x and y, change the sum of these.
+int64_t compute_weighted_position(const Entity& agent) {
+  const uint64_t bits = mix_bits(agent.id);
+  return (int64_t{static_cast<int16_t>(bits)} * agent.position.x +
+          int64_t{static_cast<int16_t>(bits >> 16)} * agent.position.y) /
+         INT16_MAX;
+}
+
 }  // namespace
 
 void sample_progress(const Mesh& mesh, Tick tick, StepOutput& output) {
@@ -58,7 +67,8 @@ void sample_progress(const Mesh& mesh, Tick tick, StepOutput& output) {
       ++next_removed;
     } else if (entity.is_agent() && is_active(entity)) {
       output.tally.advancing_count += update_advance(mesh, entity, tick) ? 1 : 0;
-      sum = {sum[0] + entity.position.x, sum[1] + entity.position.y, sum[2] + entity.position.z};
+      sum = {sum[0] + entity.position.x, sum[1] + entity.position.y,
+             sum[2] + entity.position.z + compute_weighted_position(entity)};
     }
   }
 }

@@ -26,6 +26,30 @@ TEST(StallRule, RidersOfSlowOpposedBeltsMakeProgress) {
   expect_complete_evacuation(parse_scenario(sketch.format_scenario(3000)), 2);
 }
 
+// Each has a setback in every window, and their steps cancel in the sums of x and y.
+TEST(StallRule, WalkersWhoPushPastTrappedPeopleInOppositeDirectionsMakeProgress) {
+  const auto box = ScenarioSketch::make_box;
+  ScenarioSketch sketch;
+  sketch.add_item("profiles", "id: adult, speed: 0.3, radius: 0.15");
+  sketch.add_item("profiles", "id: large, speed: 1, radius: 0.3");
+  // Only the small bodies pass the gaps of 0.5 m at x = -300 and x = 300.
+  sketch.add_level("corridor", 0,
+                   {box(-304, -0.75, 304, 0.75), box(-301, 0.25, -300, 1), box(-301, -1, -300, -0.25),
+                    box(300, 0.25, 301, 1), box(300, -1, 301, -0.25)});
+  sketch.add_area("exits", "centre", "corridor", box(-0.5, -0.5, 0.5, 0.5));
+  sketch.add_item("events", "time: 0, close: centre");
+  ScenarioSketch::Ring positions;
+  for (const int sign : {-1, 1}) {
+    const std::string side = sign < 0 ? "west" : "east";
+    sketch.add_area("exits", side, "corridor", box(303 * sign, -0.75, 304 * sign, 0.75));
+    sketch.add_individuals(side + "bound", "corridor", {{1.0 * sign, 0}}, fmt::format("exits: [{}]", side));
+    for (int x = 20; x < 280; x += 20)
+      positions.insert(positions.end(), {{1.0 * x * sign, -0.375}, {1.0 * x * sign, 0.375}});
+  }
+  sketch.add_individuals("trapped", "corridor", positions, "profile: large");
+  expect_complete_evacuation(parse_scenario(sketch.format_scenario(3000)), 2);
+}
+
 TEST(StallRule, ARunWhoseSourceTrappedPedestriansBlockEndsSoonAfterTheStallTimeout) {
   const auto box = ScenarioSketch::make_box;
   ScenarioSketch sketch;
