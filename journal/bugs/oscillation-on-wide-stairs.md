@@ -14,4 +14,4 @@
 - **Cost:** A revision on stairs looks up one more node. While any door is closed, each node that the funnel passes costs two queries of the closed segments.
 - **Wrong guess:** that the fixes of F3 or door-beside-stairs caused it. They moved the line that the check covers; release ea1c0f74 has the first cause too.
 - **Failed attempt:** Moving the ports within 20 cm of a closed door in front of their gate changed nothing measurable.
-- **Remainder:** In one of those layouts, a door stands 10 cm before the foot and another one occludes the next node. A walker then loses two minutes at the port that it cannot reach.
+- **Regression:** The funnel first stopped also at a port that the body cannot reach, where a walker then lost minutes. It passes such ports again: `ClosedDoorAtStairs.AWalkerLeavesTheFootOfStairsBehindTwoClosedDoors`.

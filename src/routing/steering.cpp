@@ -103,10 +103,17 @@ bool is_node_occluded(const RouteView& view, const Walker& walker, const RouteCu
          view.crosses_closed_door(get_patch_cell(view, cursor), walker.position, node);
 }
 
+/// Whether the node of `cursor` is a port that a closed door keeps the walker's centre from.
+bool is_port_obstructed(const Walker& walker, const RouteCursor& cursor) {
+  return cursor.get_port() != kNoIndex &&
+         is_near_door(cursor.get_layout().closed_doors, get_node_position(cursor),
+                      static_cast<int32_t>(walker.radius_mm));
+}
+
 /// Whether the route bends round a closed door at the node of `cursor`. The funnel has no vertex for the door
-/// if that node is a port.
+/// if that node is a port. An obstructed port is no point to aim at.
 bool is_bend_at_door(const RouteView& view, const Walker& walker, RouteCursor cursor) {
-  return cursor.pass_node() && is_node_occluded(view, walker, cursor);
+  return !is_port_obstructed(walker, cursor) && cursor.pass_node() && is_node_occluded(view, walker, cursor);
 }
 
 /// The number of nodes after which the route of `cursor` is back on the walker's stairs, if it leaves them
@@ -125,13 +132,6 @@ int count_excursion_nodes(const RouteView& view, const Walker& walker, RouteCurs
     if (compute_dot(compute_offset(port, get_node_position(cursor)), normal) > kMaxExcursionDepthMm) break;
   }
   return 0;
-}
-
-/// Whether the node of `cursor` is a port that a closed door keeps the walker's centre from.
-bool is_port_obstructed(const Walker& walker, const RouteCursor& cursor) {
-  return cursor.get_port() != kNoIndex &&
-         is_near_door(cursor.get_layout().closed_doors, get_node_position(cursor),
-                      static_cast<int32_t>(walker.radius_mm));
 }
 
 /// `cursor` after `node_count` nodes if the walker has a straight way to the next one, and otherwise

@@ -76,5 +76,17 @@ TEST(WideStairs, AWalkerDoesNotTurnBackToWalkAlongTheFoot) {
     expect_exit_within(sketch, "low", {-0.5, y}, static_cast<uint32_t>(y) + 24);
 }
 
+TEST(ClosedDoorAtStairs, AWalkerLeavesTheFootOfStairsBehindTwoClosedDoors) {
+  ScenarioSketch sketch = make_floor_and_landing(4, 42.05);
+  sketch.add_connector("stairs", "stairs", "low", 0, "high", 4, 2.05, 42.05);
+  add_closed_door(sketch, "low", {{-0.1, 28.2}, {-0.1, 42.05}});
+  sketch.add_door("second", "low", {{0, 8.65}, {0, 22.57}});
+  sketch.add_item("events", "time: 0, close: second");
+  sketch.add_area("zones", "unused", "low", ScenarioSketch::make_box(-4, 30.85, -1, 34.51));
+  sketch.add_area("exits", "exit", "low", ScenarioSketch::make_box(24, -8, 25, 0));
+  sketch.add_area("groups", "crowd", "high", ScenarioSketch::make_box(4, 36, 8, 42), "count: 10");
+  EXPECT_LE(measure_mean_time_s(sketch.format_scenario(3000), 6), 100);
+}
+
 }  // namespace
 }  // namespace throng
