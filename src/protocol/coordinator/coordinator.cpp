@@ -408,8 +408,8 @@ class CoordinatorMachine final : public Coordinator {
     return [this, answer](const std::exception_ptr& error) {
       if (error || !term_->queue.get_sweeper().are_changes_unwritten()) return answer(error);
       answer(std::make_exception_ptr(UnavailableError(
-          "the request is in effect, but only etcd has stored it, because the nodes cannot write; free disk "
-          "space, and repeat it")));
+          "the request is in effect, but nodes of fewer than two hosts could write it; free disk space, and "
+          "repeat it")));
     };
   }
 
