@@ -182,3 +182,6 @@ so it is unknown whether these agents walked far or were held up.
 **Question for 64 machines.** The code above was refused, and has since lost its features and gained the fixes of recovery and of the pedestrians' routes. Where does the time of the
 whole job of 5 M go now? And what do the loss of the leader, SIGTERM to a tenth of the nodes and a partition of a third cost late in the runs, where ea1c0f74 halted for 212 s?
 One machine cannot step 5 M agents to the end in the time available, and has no tunnels or steal time.
+
+**Second question for 64 machines.** That run showed three costs that are now changed: the second run's history after a takeover, refills that outlast a partition, and `compare`.
+The queues' rules, the allocator and the audits have changed too. What does the job take with the optimized build and only the required faults, and do those changes hold at this size?
