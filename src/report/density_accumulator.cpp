@@ -104,12 +104,6 @@ void DensityAccumulator::add_samples(std::span<const MeasuredSample> samples, Th
     totals_.congested_ticks += count > 0 ? totals_.grid.interval_ticks : 0;
     totals_.congested_person_ticks += count * totals_.grid.interval_ticks;
   }
-  if (samples.empty()) return;
-  last_sample_ = {samples.back().tick, samples.back().is_by_surface};
-  std::ranges::copy_if(samples.back().cells, std::back_inserter(last_sample_.cells),
-                       [](const MeasuredCell& measured) {
-                         return measured.cell.count > kCrowdedDensity * kMinWalkableAreaM2;
-                       });
 }
 
 void DensityAccumulator::add_sample(Tick tick, const std::vector<DensityCell>& stored_cells) {
@@ -118,25 +112,13 @@ void DensityAccumulator::add_sample(Tick tick, const std::vector<DensityCell>& s
   add_samples({&sample, 1}, pool);
 }
 
-std::vector<CellHistory> DensityAccumulator::collect_histories() const {
-  size_t cell_count = 0;
-  for (const auto& [key, row] : rows_) cell_count += row.histories.size();
-  std::vector<CellHistory> histories;
-  histories.reserve(cell_count);
-  for (const auto& [key, row] : rows_)
-    histories.insert(histories.end(), row.histories.begin(), row.histories.end());
-  return histories;
-}
-
 DensitySummary DensityAccumulator::build_summary() const {
   DensitySummary summary = totals_;
-  summary.cells = collect_histories();
-  DensityAccumulator last(coverage_, totals_.grid);
-  ThreadPool pool(1);
-  last.add_samples({&last_sample_, 1}, pool);
-  summary.last_crowded_cells = last.collect_histories();
-  std::erase_if(summary.last_crowded_cells,
-                [](const CellHistory& history) { return history.crowded_person_ticks == 0; });
+  size_t cell_count = 0;
+  for (const auto& [key, row] : rows_) cell_count += row.histories.size();
+  summary.cells.reserve(cell_count);
+  for (const auto& [key, row] : rows_)
+    summary.cells.insert(summary.cells.end(), row.histories.begin(), row.histories.end());
   return summary;
 }
 

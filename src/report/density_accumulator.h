@@ -56,8 +56,6 @@ class DensityAccumulator {
     return uint64_t{1} << (cell.column & ((1 << kBlockBitCount) - 1));
   }
 
-  /// The histories of all rows.
-  std::vector<CellHistory> collect_histories() const;
   /// Gives each cell of the pending parts of `row` a history.
   void insert_new_cells(std::span<const MeasuredSample> samples, Row& row) const;
   /// `row` has all of `cells`. Returns the number of persons in congested cells.
@@ -66,7 +64,6 @@ class DensityAccumulator {
   const WalkableCoverage& coverage_;
   /// Without cells.
   DensitySummary totals_;
-  MeasuredSample last_sample_;
   /// By layer and row.
   std::map<std::pair<uint32_t, int32_t>, Row> rows_;
 };

@@ -10,6 +10,8 @@
 namespace throng {
 namespace {
 
+constexpr double kMinWalkableAreaM2 = 2;
+
 float convert_to_area(const DensityGrid& grid, double fraction) {
   const double side_m = convert_mm_to_metres(grid.cell_size_mm);
   return static_cast<float>(std::max(side_m * side_m * fraction, kMinWalkableAreaM2));

@@ -6,9 +6,6 @@
 
 namespace throng {
 
-/// The least area of a measured cell.
-inline constexpr double kMinWalkableAreaM2 = 2;
-
 /// Pedestrians who count together, in the layer in which they are shown.
 struct MeasuredCell {
   DensityCell cell;

@@ -1,7 +1,6 @@
 #include "report/density_summary.h"
 
 #include <future>
-#include <set>
 #include <tuple>
 #include <utility>
 
@@ -96,32 +95,46 @@ DensitySummary summarize_density(RunReader& reader, const WalkableCoverage& cove
   return summary;
 }
 
-std::vector<CellHistory> select_remaining_crowds(const DensitySummary& density,
-                                                 std::span<const Point3> positions) {
-  std::set<std::pair<int32_t, int32_t>> occupied_cells;
-  for (const Point3& position : positions) {
-    const DensityCell cell = density.grid.find_cell(0, position);
-    occupied_cells.emplace(cell.row, cell.column);
+DensitySummary summarize_remaining_crowd(const WalkableCoverage& coverage, const DensityGrid& grid, Tick tick,
+                                         std::span<const Entity> entities, bool is_by_layer) {
+  // A run is read without its world, so the catalog takes the place of the mesh.
+  std::vector<DensityCell> cells = count_density(grid, {}, entities);
+  if (coverage.has_connectors() && !is_by_layer && !cells.empty()) {
+    DensityCell total{kSurfaceTotalLayer};
+    for (const Entity& entity : entities) {
+      if (entity.get_kind() != EntityKind::kPedestrian) continue;
+      ++total.count;
+      if (const std::optional<uint32_t> connector = coverage.find_connector(entity.position))
+        cells.emplace_back(grid.find_cell(kFirstSurfaceLayer + *connector, entity.position)).count = 1;
+    }
+    cells.push_back(total);
+    merge_density_cells(cells);
   }
-  std::vector<CellHistory> crowds = density.last_crowded_cells;
-  std::erase_if(crowds, [&](const CellHistory& crowd) {
-    return !occupied_cells.contains({crowd.cell.row, crowd.cell.column});
-  });
-  return crowds;
+  return summarize_sample(coverage, grid, tick, cells);
 }
 
-void add_remaining_crowds(DensitySummary& density, std::span<const CellHistory> crowds, Tick sample_count) {
-  uint64_t congested_count = 0;
-  for (const CellHistory& crowd : crowds) {
-    CellHistory& history = density.cells[&density.get_history(crowd.cell) - density.cells.data()];
-    history.congested_ticks += sample_count * crowd.congested_ticks;
-    history.crowded_person_ticks += sample_count * crowd.crowded_person_ticks;
-    history.count_sum += sample_count * crowd.count_sum;
-    congested_count += crowd.congested_ticks > 0 ? crowd.count_sum : 0;
+void add_repeated_sample(DensitySummary& density, const DensitySummary& sample, Tick sample_count) {
+  if (sample_count == 0 || sample.cells.empty()) return;
+  const auto get_key = [](const CellHistory& history) { return get_cell_key(history.cell); };
+  std::vector<CellHistory> cells;
+  cells.reserve(density.cells.size() + sample.cells.size());
+  auto next = density.cells.begin();
+  for (const CellHistory& added : sample.cells) {
+    for (; next != density.cells.end() && get_key(*next) < get_key(added); ++next) cells.push_back(*next);
+    const bool is_known = next != density.cells.end() && get_key(*next) == get_key(added);
+    CellHistory& history = cells.emplace_back(
+        is_known ? *next++ : CellHistory{added.cell, added.peak_tick, added.area_m2, added.peak_area_m2});
+    if (added.get_peak_density() > history.get_peak_density())
+      std::tie(history.cell, history.peak_area_m2, history.peak_tick) =
+          std::tie(added.cell, added.peak_area_m2, added.peak_tick);
+    history.congested_ticks += sample_count * added.congested_ticks;
+    history.crowded_person_ticks += sample_count * added.crowded_person_ticks;
+    history.count_sum += sample_count * added.count_sum;
   }
-  const Tick added_ticks = sample_count * density.grid.interval_ticks;
-  density.congested_ticks += congested_count > 0 ? added_ticks : 0;
-  density.congested_person_ticks += congested_count * added_ticks;
+  cells.insert(cells.end(), next, density.cells.end());
+  density.cells = std::move(cells);
+  density.congested_ticks += sample_count * sample.congested_ticks;
+  density.congested_person_ticks += sample_count * sample.congested_person_ticks;
 }
 
 bool is_stored_by_layer(RunReader& reader, Tick last_tick) {

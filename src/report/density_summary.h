@@ -39,8 +39,6 @@ struct DensitySummary {
   /// The time in which any cell was congested, and its sum over the persons in such cells.
   Tick congested_ticks = 0;
   uint64_t congested_person_ticks = 0;
-  /// The crowded cells of the last sample, with the figures of that sample alone.
-  std::vector<CellHistory> last_crowded_cells;
 
   /// `cell` is one of `cells`.
   const CellHistory& get_history(const DensityCell& cell) const;
@@ -48,8 +46,8 @@ struct DensitySummary {
   /// For compute_cached_result: every member but the grid. The binding does not compile unless it has them
   /// all.
   auto get_fields() {
-    auto& [unused_grid, histories, ticks, person_ticks, last_cells] = *this;
-    return std::tie(histories, ticks, person_ticks, last_cells);
+    auto& [unused_grid, histories, ticks, person_ticks] = *this;
+    return std::tie(histories, ticks, person_ticks);
   }
 };
 
@@ -84,13 +82,12 @@ std::vector<MapValue> subtract_crowding(const DensitySummary& variant, const Den
 DensitySummary summarize_density(RunReader& reader, const WalkableCoverage& coverage, Tick last_tick,
                                  Tick min_interval_ticks, bool is_by_layer = false);
 
-/// The crowds that stay after the end of a run: those of DensitySummary::last_crowded_cells that have one of
-/// `positions`, where agents remain. Any other crowd has left after the last sample.
-std::vector<CellHistory> select_remaining_crowds(const DensitySummary& density,
-                                                 std::span<const Point3> positions);
+/// The summary of one sample at `tick` of the pedestrians among `entities`, who remain at the end of a run.
+DensitySummary summarize_remaining_crowd(const WalkableCoverage& coverage, const DensityGrid& grid, Tick tick,
+                                         std::span<const Entity> entities, bool is_by_layer = false);
 
-/// Adds `sample_count` further samples that have only `crowds`, a result of select_remaining_crowds.
-void add_remaining_crowds(DensitySummary& density, std::span<const CellHistory> crowds, Tick sample_count);
+/// Adds `sample`, the summary of one later sample, `sample_count` times.
+void add_repeated_sample(DensitySummary& density, const DensitySummary& sample, Tick sample_count);
 
 /// Whether the run has connectors, but its first occupied sample up to `last_tick` has no surface cells.
 bool is_stored_by_layer(RunReader& reader, Tick last_tick);

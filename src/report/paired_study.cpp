@@ -167,14 +167,12 @@ void PairedStudy::add_result(size_t run, const EvacuationReport& report, const D
 
   std::vector<MapValue> crowding = collect_values(density, &CellHistory::crowded_person_ticks);
   std::erase_if(crowding, [](const MapValue& entry) { return entry.value == 0; });
-  std::vector<Point3> positions;
-  if (report.remaining_count > 0 && !is_cut_off(report, definition) && !density.last_crowded_cells.empty()) {
-    for (const Entity& entity : read_last_entities()) {
-      if (entity.is_agent()) positions.push_back(entity.position);
-    }
+  std::vector<MapValue> remaining_crowding;
+  if (report.remaining_count > 0 && !is_cut_off(report, definition)) {
+    remaining_crowding =
+        collect_values(summarize_remaining_crowd(coverage_, grid_, report.last_tick, read_last_entities()),
+                       &CellHistory::crowded_person_ticks);
   }
-  const std::vector<MapValue> remaining_crowding = collect_values(
-      {.cells = select_remaining_crowds(density, positions)}, &CellHistory::crowded_person_ticks);
   const Tick last_sample_index = report.last_tick / grid_.interval_ticks;
   crowding = add_values(crowding, remaining_crowding, -1.0 * last_sample_index);
   const std::lock_guard lock(totals_mutex_);

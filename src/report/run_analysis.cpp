@@ -39,15 +39,20 @@ Json add_peak(Json location, const DensitySummary& density, const HotSpot& spot)
   return location;
 }
 
-void analyze_density(RunReader& reader, Tick min_interval_ticks, bool is_by_layer, Tick compared_tick,
-                     RunAnalysis& analysis) {
+void analyze_density(RunReader& reader, Tick min_interval_ticks, bool is_by_layer,
+                     std::span<const Entity> stuck_agents, Tick compared_tick, RunAnalysis& analysis) {
   const WalkableCoverage coverage(analysis.catalog, choose_density_grid(analysis.catalog));
   const Tick last_tick = analysis.evacuation.last_tick;
   DensitySummary& density = analysis.density.emplace(
       summarize_density(reader, coverage, last_tick, min_interval_ticks, is_by_layer));
   const Tick interval_ticks = density.grid.interval_ticks;
-  add_remaining_crowds(density, select_remaining_crowds(density, analysis.stuck_positions),
-                       std::max(compared_tick, last_tick) / interval_ticks - last_tick / interval_ticks);
+  const Tick next_sample = last_tick / interval_ticks + 1;
+  if (const Tick end_sample = compared_tick / interval_ticks + 1; next_sample < end_sample) {
+    add_repeated_sample(density,
+                        summarize_remaining_crowd(coverage, density.grid, next_sample * interval_ticks,
+                                                  stuck_agents, is_by_layer),
+                        end_sample - next_sample);
+  }
   analysis.hot_spots = find_hot_spots(collect_values(density, &CellHistory::get_peak_density), kHotSpotCount);
   Json hot_spots = Json::array();
   for (const HotSpot& spot : analysis.hot_spots)
@@ -61,18 +66,23 @@ void analyze_density(RunReader& reader, Tick min_interval_ticks, bool is_by_laye
   document["hot_spots"] = hot_spots;
 }
 
-void locate_stuck_agents(RunReader& reader, RunAnalysis& analysis) {
+/// Absent if they cannot be read.
+std::optional<std::vector<Entity>> read_stuck_agents(RunReader& reader, const RunAnalysis& analysis) {
   const bool is_stalled = find_end_reason(analysis.evacuation, analysis.definition) == EndReason::kStalled;
   std::vector<Entity> agents;
   if (is_stalled || analysis.evacuation.trapped_count > 0) {
     if (!has_stored_state(reader, analysis.evacuation.last_tick) &&
         analysis.definition.model_version != kModelVersion)
-      return;
+      return std::nullopt;
     agents = reader.read_entities(analysis.evacuation.last_tick, kEverywhere);
   }
   std::erase_if(agents, [&](const Entity& entity) {
     return !entity.is_agent() || !(is_stalled || entity.is_trapped());
   });
+  return agents;
+}
+
+void locate_stuck_agents(std::vector<Entity> agents, RunAnalysis& analysis) {
   for (const Entity& agent : agents) analysis.stuck_positions.push_back(agent.position);
   std::erase_if(agents, std::not_fn(&Entity::is_trapped));
   std::vector<uint64_t> trapped_counts(analysis.catalog.cohorts.size());
@@ -119,8 +129,10 @@ RunAnalysis analyze_run(RunReader& reader, EvacuationReport evacuation, Tick min
   RunAnalysis analysis{reader.get_catalog(), reader.get_definition(), std::move(evacuation)};
   analysis.document = convert_report_to_json(analysis.evacuation, analysis.catalog, analysis.definition);
   if (!has_stored_state(reader, 0)) return analysis;
-  locate_stuck_agents(reader, analysis);
-  analyze_density(reader, min_density_interval_ticks, is_density_by_layer, compared_tick, analysis);
+  std::optional<std::vector<Entity>> stuck_agents = read_stuck_agents(reader, analysis);
+  analyze_density(reader, min_density_interval_ticks, is_density_by_layer,
+                  stuck_agents ? std::span(*stuck_agents) : std::span<Entity>(), compared_tick, analysis);
+  if (stuck_agents) locate_stuck_agents(std::move(*stuck_agents), analysis);
   return analysis;
 }
 

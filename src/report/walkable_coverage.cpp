@@ -70,6 +70,21 @@ WalkableCoverage::WalkableCoverage(const Catalog& catalog, const DensityGrid& gr
   connector_nodes_ = BoxTree::build_nodes(std::move(connector_boxes));
 }
 
+std::optional<uint32_t> WalkableCoverage::find_connector(const Point3& position) const {
+  if (position.z == grid_.layer_elevations_mm[grid_.find_layer(position.z)]) return std::nullopt;
+  const std::vector<ConnectorPart> parts = clip_connectors(grid_.find_cell(0, position));
+  if (parts.empty()) return std::nullopt;
+  const auto measure_distance = [&](const ConnectorPart& part) {
+    Box3 box = kEmptyBox;
+    for (const Point3& point : part.ring) box = box.get_union(make_point_box(point));
+    const auto measure_gap = [&](int32_t Point3::* axis) {
+      return std::max({box.min.*axis - position.*axis, position.*axis - box.max.*axis, 0});
+    };
+    return measure_gap(&Point3::x) + measure_gap(&Point3::y) + measure_gap(&Point3::z);
+  };
+  return std::ranges::min_element(parts, {}, measure_distance)->shape;
+}
+
 uint32_t WalkableCoverage::find_measured_layer(const DensityCell& cell) const {
   const std::vector<ConnectorPart> parts = list_connector_parts(cell);
   if (parts.empty()) return cell.layer;

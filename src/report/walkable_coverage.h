@@ -43,6 +43,10 @@ class WalkableCoverage {
 
   bool has_connectors() const { return !connector_rings_.empty(); }
 
+  /// The index in Catalog::shapes of the connector on which a pedestrian at `position` stands. Absent at the
+  /// elevation of a layer.
+  std::optional<uint32_t> find_connector(const Point3& position) const;
+
   /// The layer in which the pedestrians of `cell`, of a sample without surface cells, are measured. A
   /// connector's part of a cell can span several layers, and is measured in one.
   uint32_t find_measured_layer(const DensityCell& cell) const;

@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 import shapely
 from throng_cli import run_throng
 
@@ -32,7 +33,8 @@ def test_a_queue_that_moves_to_the_next_exit_is_a_worsened_location(write_scenar
         assert 6 <= location["y"] <= 8
 
 
-def test_a_crowd_that_both_runs_trap_is_not_added_by_the_longer_run(write_scenario, tmp_path):
+@pytest.mark.parametrize("closure_time", [20, 20.5])
+def test_a_crowd_that_both_runs_trap_is_not_added_by_the_longer_run(write_scenario, tmp_path, closure_time):
     office = shapely.box(100, 0, 180, 4)
     office_exits = {"near": shapely.box(100, 0, 101, 4), "far": shapely.box(179, 0, 180, 4)}
     scenario = write_scenario(
@@ -41,7 +43,7 @@ def test_a_crowd_that_both_runs_trap_is_not_added_by_the_longer_run(write_scenar
         ],
         exits=[HALL["exits"][0], *({"id": name, "area": area.wkt} for name, area in office_exits.items())],
         groups=[*HALL["groups"], {"id": "office", "positions": [[103, 2]]}],
-        events=[{"time": 20, "close": "south"}],
+        events=[{"time": closure_time, "close": "south"}],
     )
     run_throng("reference", scenario, "--threads", 1, "--output", tmp_path / "a")
     for command in ("reference", "study"):
@@ -54,6 +56,41 @@ def test_a_crowd_that_both_runs_trap_is_not_added_by_the_longer_run(write_scenar
     assert [comparison[key]["difference"] for key in DENSITY_KEYS] == [0, 0, 0]
     variant = json.loads((tmp_path / "study/study.json").read_text())["variants"][0]
     assert comparison["worsened_locations"] == variant["worsened_locations"] == []
+
+
+def test_a_crowd_that_both_runs_trap_on_stairs_is_not_added_by_the_longer_run(write_scenario, tmp_path):
+    scenario = write_scenario(
+        levels=[
+            {"id": "upper", "elevation": 4, "walkable": shapely.box(0, 0, 12, 10).wkt},
+            {"id": "ground", "walkable": (shapely.box(20, 0, 24, 10) | shapely.box(100, 0, 180, 4)).wkt},
+        ],
+        connectors=[
+            {
+                "id": "stairs",
+                "kind": "stairs",
+                "from": {"level": "upper", "edge": [[12, 3], [12, 6]]},
+                "to": {"level": "ground", "edge": [[20, 3], [20, 6]]},
+            }
+        ],
+        exits=[
+            {"id": "gate", "level": "ground", "area": shapely.box(21, 4, 22, 5).wkt, "flow_limit": 0.5},
+            {"id": "near", "level": "ground", "area": shapely.box(100, 0, 101, 4).wkt},
+            {"id": "far", "level": "ground", "area": shapely.box(179, 0, 180, 4).wkt},
+        ],
+        groups=[
+            {"id": "crowd", "level": "upper", "area": shapely.box(0, 0, 12, 10).wkt, "count": 250},
+            {"id": "office", "level": "ground", "positions": [[103, 2]]},
+        ],
+        events=[{"time": 30.5, "close": "gate"}],
+    )
+    run_throng("reference", scenario, "--threads", 1, "--output", tmp_path / "a")
+    run_throng("reference", scenario, "--close", "near", "--threads", 1, "--output", tmp_path / "b")
+    trapped = json.loads(run_throng("report", tmp_path / "a", "--json"))["trapped"]
+    assert sum(0 < agent["z"] < 4 for agent in trapped) > 40
+    comparison = json.loads(run_throng("compare", tmp_path / "a", tmp_path / "b", "--json"))
+    assert comparison["ticks"]["difference"] > 100
+    assert [comparison[key]["difference"] for key in DENSITY_KEYS] == [0, 0, 0]
+    assert comparison["worsened_locations"] == []
 
 
 def compare_attendances(write_scenario, directory, late_count):
