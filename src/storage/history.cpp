@@ -60,7 +60,11 @@ bool History::apply_batch(ByteSpan payload) {
   counters_ = batch.counters;
   // An earlier release has stored the uploaded value unchecked.
   if (!counters_.has_valid_cpu_seconds()) counters_.cpu_seconds = 0;
-  if (batch.retention.thinned_tick_count >= retention_.thinned_tick_count) retention_ = batch.retention;
+  if (batch.retention.thinned_tick_count >= stored_thinned_tick_count_) {
+    retention_ = batch.retention;
+    stored_thinned_tick_count_ = retention_.thinned_tick_count;
+    update_thinned_tick_count();
+  }
   if (batch.final_tick) final_tick_ = batch.final_tick;
   return true;
 }
@@ -68,6 +72,22 @@ bool History::apply_batch(ByteSpan payload) {
 Tick History::get_committed_tick_count() const {
   return last_commit_ ? std::min({last_commit_->tick + 1, get_known_tick_count(), max_committed_tick_count_})
                       : 0;
+}
+
+void History::limit_committed_ticks(Tick tick_count) {
+  max_committed_tick_count_ = tick_count;
+  update_thinned_tick_count();
+}
+
+void History::defer_thinning(Tick thinned_tick_count, Tick tick_count) {
+  max_thinned_tick_count_ = std::min(max_thinned_tick_count_, thinned_tick_count);
+  thinning_tick_count_ = tick_count;
+  update_thinned_tick_count();
+}
+
+void History::update_thinned_tick_count() {
+  if (max_committed_tick_count_ >= thinning_tick_count_) max_thinned_tick_count_ = kNoTick;
+  retention_.thinned_tick_count = std::min(stored_thinned_tick_count_, max_thinned_tick_count_);
 }
 
 void History::restore_commit_mark(Tick tick_count) {

@@ -148,7 +148,9 @@ class History {
   /// Ticks 0 up to this count are committed and known.
   Tick get_committed_tick_count() const;
   /// Hides the commit marks of the ticks from `tick_count` on, until a later call.
-  void limit_committed_ticks(Tick tick_count) { max_committed_tick_count_ = tick_count; }
+  void limit_committed_ticks(Tick tick_count);
+  /// Hides the thinning of later batches beyond `thinned_tick_count`, until that limit reaches `tick_count`.
+  void defer_thinning(Tick thinned_tick_count, Tick tick_count);
   /// Counts the known ticks below `tick_count` as committed, although their commit mark is lost.
   void restore_commit_mark(Tick tick_count);
   /// Whether the final tick is committed.
@@ -179,6 +181,7 @@ class History {
 
   void verify_ticks(const BatchIndex& index) const;
   void store_ticks(const BatchIndex& index);
+  void update_thinned_tick_count();
 
   std::unique_ptr<ByteArchive> archive_ = std::make_unique<ByteArchive>();
   ArchivedVector<TickEntry> ticks_{*archive_};
@@ -190,6 +193,11 @@ class History {
   std::optional<Tick> final_tick_;
   uint32_t max_region_depth_ = 0;
   Tick max_committed_tick_count_ = kNoTick;
+  /// With the thinning that is deferred.
+  Tick stored_thinned_tick_count_ = 0;
+  /// The arguments of defer_thinning.
+  Tick max_thinned_tick_count_ = kNoTick;
+  Tick thinning_tick_count_ = 0;
 };
 
 /// The history in the encoded batches `payloads`, which may be unordered, repeated and incomplete. Throws

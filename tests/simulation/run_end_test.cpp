@@ -45,5 +45,33 @@ SIMULATION_TEST(RunEndTest, AGoalThatNoGenerationAchievesIsNotRepeatedWithoutLim
   EXPECT_THAT(cluster.find_run_status(kRun).value().error, HasSubstr("without progress"));
 }
 
+SIMULATION_TEST(RunEndTest, TheLastCommittedTicksAreRetainedWhileTheFinalTickIsCommitted) {
+  constexpr Tick kRetainedTickCount = 20;
+  TestCluster cluster({3, 3, 1});
+  cluster.options.retained_tick_count = kRetainedTickCount;
+  RunDefinition definition = get_test_run(0).get_definition();
+  // The last mark completes a retention interval.
+  definition.last_tick = 100 + kRetainedTickCount - 1;
+  const ReferenceRun reference(get_test_run(0).get_world(), definition);
+  cluster.submit_run(reference, reference.make_request(kRun, cluster.options));
+  cluster.run_until_committed(kRun, 30);
+  RunView view;
+  cluster.call_leader([&](Coordinator& leader, const Callback<>& callback) {
+    leader.open_run(kRun, [&view, callback](const std::exception_ptr& error, const RunView& result) {
+      view = result;
+      callback(error);
+    });
+  });
+  Tick thinned_count = 0;
+  for (Tick tick_count = 0; tick_count < reference.get_tick_count(); cluster.run_for(100us)) {
+    view.access_history([&](const History& history) {
+      tick_count = history.get_committed_tick_count();
+      thinned_count = history.get_retention().thinned_tick_count;
+    });
+    ASSERT_LE(thinned_count + kRetainedTickCount, tick_count);
+  }
+  EXPECT_EQ(thinned_count, 100);
+}
+
 }  // namespace
 }  // namespace throng

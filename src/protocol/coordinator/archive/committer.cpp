@@ -93,6 +93,8 @@ void Committer::append_batch() {
   if (const Tick count = has_final_tick_ ? marked_tick_count_ : get_history().get_committed_tick_count();
       retention_.interval_ticks != 0 && count > retention_.recent_tick_count) {
     const Tick old_count = count - retention_.recent_tick_count;
+    // Clients see the mark of `count` only once the metadata store has it.
+    if (has_final_tick_) history_->defer_thinning(retention_.thinned_tick_count, count);
     retention_.thinned_tick_count =
         std::max(retention_.thinned_tick_count, old_count - old_count % retention_.interval_ticks);
   }

@@ -33,6 +33,11 @@ class SharedHistory {
     history_.limit_committed_ticks(tick_count);
   }
 
+  void defer_thinning(Tick thinned_tick_count, Tick tick_count) {
+    const std::lock_guard lock(mutex_);
+    history_.defer_thinning(thinned_tick_count, tick_count);
+  }
+
  private:
   mutable std::mutex mutex_;
   History history_;
