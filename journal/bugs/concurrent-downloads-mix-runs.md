@@ -8,4 +8,5 @@
   On a network file system that keeps directory locks local, a download is not excluded from a directory that another machine is creating.
 - **Test:** `test_no_command_writes_to_a_directory_that_is_being_created`.
 - **Failed or rejected:** `run.lock` would make the directory non-empty before the check. The catalog cannot be created and locked in one step.
-- **Remainder:** `--output q/r/..` with an absent `q` is refused since the lock, probably because taking it creates `q/r`.
+- **A regression, fixed:** `--output q/r/..` was refused, because taking the lock creates `q/r`. A directory that has only directories of its own path now counts as empty
+  (`test_an_output_directory_behind_an_absent_parent_must_be_empty`).

@@ -4,6 +4,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 #include <random>
+#include <set>
 
 #include "base/stop_signals.h"
 #include "base/stream_hasher.h"
@@ -193,8 +194,10 @@ void check_output_directory(const fs::path& directory) {
   if (directory.empty()) throw InputError("the output directory has an empty name");
   // A path such as "absent/../project" resolves to an existing directory once its parents are created.
   fs::path target;
+  std::set<fs::path> traversed_paths;
   for (const fs::path& component : fs::absolute(directory)) {
     target = fs::weakly_canonical(target / component);
+    traversed_paths.insert(target);
     if (fs::is_symlink(target)) {
       throw InputError("output directory {} leads through the broken symbolic link {}", directory.string(),
                        target.string());
@@ -204,7 +207,12 @@ void check_output_directory(const fs::path& directory) {
   if (has_run_manifest(target)) {
     throw InputError("output directory {} already holds a run; choose another one", directory.string());
   }
-  if (!fs::is_directory(target) || !fs::is_empty(target)) {
+  // Creating "output/child/.." leaves the directory "child" in the target.
+  const auto is_traversed = [&](const fs::directory_entry& entry) {
+    return entry.is_directory() && traversed_paths.contains(entry.path());
+  };
+  if (!fs::is_directory(target) ||
+      !std::ranges::all_of(fs::recursive_directory_iterator(target), is_traversed)) {
     throw InputError("output directory {} exists and is not an empty directory", directory.string());
   }
 }

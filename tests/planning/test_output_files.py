@@ -57,7 +57,7 @@ def test_an_output_directory_behind_an_absent_parent_must_be_empty(write_scenari
     path.write_text("input")
     (tmp_path / "project/child").mkdir()
     (tmp_path / "link").symlink_to(tmp_path / "project/child")
-    for name in ("absent/../project", "absent/../link/../../project"):
+    for name in ("absent/../project", "absent/../link/../../project", "project/child/.."):
         result = call_throng("reference", scenario, "--output", tmp_path / name)
         assert result.returncode == EXIT_BAD_INPUT
         assert "is not an empty directory" in result.stderr
@@ -66,6 +66,12 @@ def test_an_output_directory_behind_an_absent_parent_must_be_empty(write_scenari
     result = call_throng("reference", scenario, "--output", tmp_path / "absent/../broken")
     assert (result.returncode, path.read_text()) == (EXIT_BAD_INPUT, "input")
     run_throng("reference", scenario, "--output", tmp_path / "absent/../run")
+    run_throng("reference", scenario, "--output", tmp_path / "output/first/second/../..")
+    assert run_throng("digest", tmp_path / "output") == run_throng("digest", tmp_path / "run")
+    (tmp_path / "parent/child").mkdir(parents=True)
+    (tmp_path / "parent/child/input").touch()
+    result = call_throng("reference", scenario, "--output", tmp_path / "parent/child/..")
+    assert (result.returncode, "is not an empty directory" in result.stderr) == (EXIT_BAD_INPUT, True)
 
 
 def test_every_kind_of_output_can_be_replaced(baseline, stairs_closed, tmp_path):
