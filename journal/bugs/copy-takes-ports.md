@@ -1,7 +1,5 @@
-# A copy that starts together with its original can change the original's ports (open)
-
-- **Found by:** the tester of [the port reservation](port-reserved-twice.md) (a model). It is a regression of that fix.
-- **How it showed:** Some ports changed in 2 of 57 simultaneous starts. With the copy's `bind` delayed, the URL did too. `cluster up` prints the new one, and no data is lost.
-- **Cause:** `reserve_own_ports` reserves a copy's stored ports so as not to choose them again, and that now excludes the original's reservation.
-- **Fix:** None was tried. The copy could choose other ports without reserving those. The earlier fault failed the start, so its fix is kept.
-- **Test:** None; it is a race.
+- **Cause:** `reserve_own_ports` reserved a copy's stored ports so as not to choose them again, and that excluded the original's reservation.
+- **Fix:** A copy draws new ports until none is a stored one.
+- **Cost:** None.
+- **Remains:** A draw that hits a stored port, about 1 start in 260, holds it until the next draw, as the start of any other cluster may.
+- **Test:** `test_a_starting_copy_never_reserves_a_port_of_the_original` keeps taking the original's reservations while the copy starts. It failed in 4 of 6 runs without the fix, and in none of 40 with it.

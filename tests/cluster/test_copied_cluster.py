@@ -27,6 +27,8 @@ from throng_cli import (
 )
 
 SIZE_OPTIONS = ["--nodes", 2, "--threads", 1]
+# sockaddr_un::sun_path, all of which names an abstract socket.
+ABSTRACT_ADDRESS_SIZE = 108
 
 
 def copy_directory(source, target, option="-a"):
@@ -123,6 +125,32 @@ def test_only_the_original_of_an_earlier_release_keeps_its_ports(tmp_path, copy_
             assert not read_ports(tmp_path / "copy") & ports
         with start_cluster(tmp_path / "original"):
             assert read_ports(tmp_path / "original") == ports
+
+
+@pytest.mark.parametrize("has_cluster_id", [False, True])
+def test_a_starting_copy_never_reserves_a_port_of_the_original(tmp_path, has_cluster_id):
+    with create_earlier_cluster(tmp_path / "original") as ports:
+        path = tmp_path / "original/cluster.json"
+        if has_cluster_id:
+            path.write_text(json.dumps(json.loads(path.read_text()) | {"cluster_id": "original"}))
+        copy_directory(tmp_path / "original", tmp_path / "copy")
+        has_started = threading.Event()
+
+        def reserve_original_ports():
+            """Repeatedly takes the locks of the reservations, and raises OSError if the copy holds one."""
+            while not has_started.is_set() and read_ports(tmp_path / "copy") == ports:
+                for port in 100 * list(ports):
+                    with socket.socket(socket.AF_UNIX) as lock:
+                        lock.bind(f"\0throng-port-{port}".ljust(ABSTRACT_ADDRESS_SIZE, "\0"))
+
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            reservations = pool.submit(reserve_original_ports)
+            try:
+                with start_cluster(tmp_path / "copy"):
+                    assert not read_ports(tmp_path / "copy") & ports
+            finally:
+                has_started.set()
+            reservations.result()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue E1")
