@@ -247,6 +247,20 @@ SIMULATION_TEST(ClusterIdTest, NoConfirmedStatusLacksARunAfterALossOfTheStore) {
   cluster.expect_only_own_data();
 }
 
+SIMULATION_TEST(ClusterIdTest, TheStatusIsConfirmedWithinFiveSecondsOfALossOfTheStore) {
+  for (const bool are_servers_restarted : {false, true}) {
+    IdentifiedCluster cluster({3, 3, 2});
+    if (are_servers_restarted) {
+      restore_metadata(cluster, {}, {}, 0s);
+    } else {
+      cluster.restore_metadata({});
+    }
+    cluster.run_for(5s);
+    EXPECT_TRUE(cluster.get_status().is_confirmed) << "are_servers_restarted " << are_servers_restarted;
+    cluster.expect_only_own_data();
+  }
+}
+
 SIMULATION_TEST(ClusterIdTest, ALeaderWithoutAnIdConfirmsNoStatusBeforeTheNodesCouldRegister) {
   IdentifiedCluster cluster({3, 3, 1});
   auto& nodes = cluster.get_nodes();

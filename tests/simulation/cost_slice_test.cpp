@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
@@ -89,6 +90,17 @@ class SharingCluster : public TestCluster {
     run_until_committed(kRun, tick_count);
   }
 
+  /// Blocks the links to solvers that carry no entities or records.
+  void start_run_with_unreachable_solvers() {
+    start_district_run(100);
+    tick_links.clear();
+    request_links.clear();
+    run_until_committed(kRun, 180);
+    for (const auto& [requester, solver] : request_links) {
+      if (!tick_links.contains(std::minmax(requester, solver))) block_links({requester}, {solver});
+    }
+  }
+
   Server& find_last_solver() { return *std::ranges::find(get_nodes(), last_solver, &Server::address); }
   std::string get_log() const { return log_.str(); }
 
@@ -131,14 +143,7 @@ SIMULATION_TEST(CostSliceTest, ANodeSearchesLocallyWhileItCannotReachItsSolver) 
   SharingCluster cluster;
   // The halo of a longer round makes more nodes peers, and a dead link between peers needs a recovery.
   cluster.options.round_ticks = 1;
-  cluster.start_district_run(100);
-  cluster.tick_links.clear();
-  cluster.request_links.clear();
-  cluster.run_until_committed(TestCluster::kRun, 180);
-  for (const auto& [requester, solver] : cluster.request_links) {
-    if (!cluster.tick_links.contains(std::minmax(requester, solver)))
-      cluster.block_links({requester}, {solver});
-  }
+  cluster.start_run_with_unreachable_solvers();
   ASSERT_FALSE(cluster.get_system().blocked_links.empty());
   cluster.run_until("a step searches locally",
                     [&] { return cluster.get_log().find(kMissMessage) != std::string::npos; });
@@ -149,6 +154,17 @@ SIMULATION_TEST(CostSliceTest, ANodeSearchesLocallyWhileItCannotReachItsSolver) 
   // A stream that stays blocked breaks, which ends the generation.
   cluster.get_system().blocked_links.clear();
   EXPECT_EQ(cluster.finish_run().counters.recovery_count, 0);
+}
+
+// A later map makes peers of two nodes whose calls for slices have failed.
+SIMULATION_TEST(KnownIssueTest, ALastingDeadLinkToASolverCausesNoRecovery) {
+  uint64_t recovery_count = 0;
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    SharingCluster cluster(seed);
+    cluster.start_run_with_unreachable_solvers();
+    recovery_count += cluster.run_until_finished(TestCluster::kRun).counters.recovery_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recovery_count, 0), "recovery_count");
 }
 
 SIMULATION_TEST(CostSliceTest, AHungSolverDelaysAStepOnlyUntilTheTimeout) {

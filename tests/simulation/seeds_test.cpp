@@ -66,7 +66,7 @@ TEST(ThreadedSeedTest, KeepsThePromisesUnderFaults) {
 
 // A change of the protocol shifts a seed's events, so each fault also has a test of its own.
 TEST(SeedTest, KeepsThePromisesInSeedsThatHaveFailed) {
-  for (const uint64_t seed : {3909, 3919}) check_seeds(seed, 1);
+  for (const uint64_t seed : {3909, 3919, 5729}) check_seeds(seed, 1);
 }
 
 TEST(SeedTest, ReplaysExactly) {

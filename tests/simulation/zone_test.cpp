@@ -43,6 +43,21 @@ SIMULATION_TEST(ZoneTest, AnyZoneMayBeLostAtAnyTick) {
   }
 }
 
+SIMULATION_TEST(ZoneTest, EachOfThreeZonesOwnsRegionsOfTheFirstMap) {
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    TestCluster cluster(make_zoned_shape(9, 3), seed);
+    // As in `cluster submit`, the run awaits no number of nodes.
+    cluster.options.initial_node_count = 0;
+    cluster.options.ticks_per_second = 0.1;
+    cluster.start_run(1);
+    std::set<std::string> owning_zones;
+    for (const Server& node : cluster.get_nodes()) {
+      if (cluster.get_node_status(node.id).region_count > 0) owning_zones.insert(node.zone);
+    }
+    EXPECT_THAT(owning_zones, testing::ElementsAre("zone-0", "zone-1", "zone-2")) << "seed " << seed;
+  }
+}
+
 SIMULATION_TEST(ZoneTest, ConcurrentRunsEachSpanTwoZones) {
   TestCluster cluster(make_zoned_shape(6, 2));
   for (RunId run = 1; run <= 3; ++run)

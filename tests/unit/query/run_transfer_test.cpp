@@ -1,6 +1,7 @@
 #include "query/run_transfer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "storage/untrusted_history.h"
 
@@ -34,11 +35,21 @@ TEST(RunTransfer, APartWithTooManyFramesOrRecordsIsRefused) {
   expect_refusal(audit, largest_part, "tick 0 has more records");
 }
 
+// H3.
+TEST(KnownIssueTest, AnUploadedRecordThatDoesNotDecodeIsRefused) {
+  FrameAudit audit(kTransferredRun, Generation{1}, 0);
+  const Record record{{.entity_count = 1}, {0xff, 0xff, 0xff}};
+  const Bytes frame = encode_frame({kTransferredRun, Generation{1}}, {&record, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(audit.add_frames(NodeId{0}, frame), CorruptDataError),
+                          "throws nothing");
+}
+
 /// Each region has an empty state and a density at each tick.
 class EmptyRegionSource final : public RecordSource {
  public:
   std::vector<Bytes> read_record_ranges(const RecordRangeQuery& query,
                                         std::span<const RegionPlacement> regions) override {
+    if (has_changed_layout) throw InputError("the tick has no such region");
     std::vector<Bytes> ranges;
     for (const RegionPlacement& region : regions) {
       std::vector<Record> records;
@@ -58,6 +69,8 @@ class EmptyRegionSource final : public RecordSource {
     throw std::logic_error("a transfer reads no single densities");
   }
   std::shared_ptr<const World> load_world() override { throw std::logic_error("a transfer reads no world"); }
+
+  bool has_changed_layout = false;
 };
 
 TEST(RunTransfer, ThePartsOfManyEmptyRegionsAreWithinTheLimits) {
@@ -75,6 +88,19 @@ TEST(RunTransfer, ThePartsOfManyEmptyRegionsAreWithinTheLimits) {
   Tick copied_tick_count = 0;
   transfer_run(*source, start, target, [&](Tick tick_count, Tick) { copied_tick_count = tick_count; });
   EXPECT_EQ(copied_tick_count, kRunTickCount);
+}
+
+TEST(RunTransfer, ALayoutThatARecomputationReplacesMakesTheSourceUnavailable) {
+  History history;
+  history.apply_batch(encode_history_batch(
+      {.ticks = {{}}, .layouts = {{.regions = {{.box = kEverywhere}}}}, .commits = {{}}}));
+  const auto records = std::make_shared<EmptyRegionSource>();
+  records->has_changed_layout = true;
+  const auto source = make_run_reader({}, {}, [&](const auto& visit) { visit(history); }, records);
+  const TransferStart start{kTransferredRun, Generation{1}, 0, 1};
+  AuditingTarget target(start);
+  EXPECT_THAT([&] { transfer_run(*source, start, target, [](Tick, Tick) {}); },
+              testing::ThrowsMessage<UnavailableError>(testing::HasSubstr("has changed during the copy")));
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -49,15 +50,27 @@ TEST(RoadClosures, NobodyEntersAClosedRoadAndThoseOnItGoOn) {
   }
 }
 
-TEST(RoadClosures, VehiclesReturnToAReopenedRoad) {
+/// The vehicles that take the detour if the direct road opens at 30 s.
+std::set<EntityId> list_detouring_vehicles() {
   TrafficRun run(make_detour_scenario("{time: 0, close: direct}, {time: 30, open: direct}"));
   std::set<EntityId> on_detour;
   run.run_to_end([&](const Entity& vehicle) {
     if (std::abs(run.locate_entity(vehicle).y) > 50) on_detour.insert(vehicle.id);
   });
+  return on_detour;
+}
+
+TEST(RoadClosures, VehiclesReturnToAReopenedRoad) {
+  const std::set<EntityId> on_detour = list_detouring_vehicles();
   // Vehicle i is born at 2i s, gets its grant 12 s later, and reviews its route every 4 s.
   EXPECT_TRUE(std::ranges::includes(on_detour, std::set<EntityId>{0, 1, 2, 3, 4, 5, 6, 7, 8}));
   EXPECT_LE(*on_detour.rbegin(), 10);
+}
+
+// Vehicle 9 reaches the junction at 32 s.
+TEST(KnownIssueTest, NoVehicleEntersADetourTwoSecondsAfterTheRoadHasReopened) {
+  const EntityId last_detouring_id = *list_detouring_vehicles().rbegin();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(last_detouring_id, 8), "last_detouring_id");
 }
 
 TEST(RoadClosures, TrappedVehiclesWaitAndEndTheRun) {

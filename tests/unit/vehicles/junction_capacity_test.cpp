@@ -1,6 +1,7 @@
 // The layouts of benchmarks/road_capacity.py, at a random rotation and with a random driving side.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <functional>
@@ -238,6 +239,7 @@ TEST(JunctionCapacity, RoundaboutToTheFirstExit) {
 
 TEST(JunctionCapacity, RoundaboutsOfTwoLanesToTheFirstExit) {
   expect_time_near_sumo(206, make_roundabout(20, {0, 400}, 2));
+  expect_time_near_sumo(216, make_roundabout(30, {0, 400}, 2));
   expect_time_near_sumo(217, make_roundabout(50, {0, 400}, 2));
 }
 
@@ -249,6 +251,17 @@ TEST(JunctionCapacity, RoundaboutsOfTwoLanesToTheSecondExit) {
 
 TEST(JunctionCapacity, RoundaboutOfTwoLanesToTheThirdExit) {
   expect_time_near_sumo(900, make_roundabout(20, {0, -400}, 2));
+  expect_time_near_sumo(673, make_roundabout(30, {0, -400}, 2));
+}
+
+TEST(KnownIssueTest, ARoundaboutOfTwoLanesMatchesSumoAtEveryRotation) {
+  testing::TestPartResultArray misses;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&misses);
+    expect_time_near_sumo(629, make_roundabout(30, {-400, 0}, 2));
+    expect_time_near_sumo(577, make_roundabout(30, {0, -400}, 2), 3);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misses.size(), 0), "misses");
 }
 
 TEST(JunctionCapacity, ARoundaboutIsAsFastWithLeftHandTrafficAsItsMirrorImage) {

@@ -29,17 +29,24 @@ vehicles: [{{id: cars, from: [10, 0], {3}}}]
 
 TEST(Parking, TrappedVehiclesParkAtTheKerbOfTheDrivingSide) {
   for (const bool is_left_hand : {false, true}) {
-    TrafficRun run(make_street_scenario("lanes: 2", "count: 12",
+    TrafficRun run(make_street_scenario("lanes: 2", "count: 20",
                                         fmt::format("driving_side: {}\nevents: [{{time: 12, close: east}}]",
                                                     is_left_hand ? "left" : "right")));
     run.enable_isolation_check(1);
     run.run_to_end();
     EXPECT_LT(run.get_tick(), 200);
-    EXPECT_EQ(run.get_tally().trapped_count, 12);
+    EXPECT_EQ(run.get_tally().trapped_count, 20);
+    const auto get_street = [&](const Entity& vehicle) {
+      return &run.get_network().get_street(run.decode_vehicle(vehicle).lane);
+    };
+    const Street* const eastbound_street = get_street(run.get_trips().at(0).last);
     for (const Entity& vehicle : run.list_vehicles()) {
       EXPECT_TRUE(vehicle.is_parked());
       EXPECT_EQ(std::tuple(vehicle.speed, vehicle.vx, vehicle.vy), std::tuple(0, 0, 0));
-      EXPECT_NEAR(run.locate_entity(vehicle).y, is_left_hand ? 7.15 : -7.15, 0.01);
+      // A vehicle that is born without a route may face either direction.
+      const bool is_eastbound = get_street(vehicle) == eastbound_street;
+      EXPECT_TRUE(is_eastbound || run.get_trips().at(vehicle.id).first.is_parked()) << vehicle.id;
+      EXPECT_NEAR(run.locate_entity(vehicle).y, is_left_hand == is_eastbound ? 7.15 : -7.15, 0.01);
     }
   }
 }

@@ -1,6 +1,7 @@
 // What the road compiler makes of junctions, controls, restrictions and cuts.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -253,7 +254,8 @@ vehicles: [{{id: a, count: 1, from: [-90, 0], to: [90, 0]}}, {{id: b, count: 1, 
   EXPECT_EQ(count_junctions(5), 0);
 }
 
-TEST(RoadLanes, ALongChainOfCloseNodesIsDividedIntoBoundedJunctionsWithAWarning) {
+/// A road of 600 m that a side road joins every 6 m.
+std::string make_close_node_scenario() {
   ScenarioText text(1);
   std::vector<PlanePosition> line = {{-100, 0}};
   for (int x = 0; x <= 600; x += 6) {
@@ -263,10 +265,21 @@ TEST(RoadLanes, ALongChainOfCloseNodesIsDividedIntoBoundedJunctionsWithAWarning)
   }
   line.push_back({700, 0});
   text.add_road(line, 1, true);
-  const TrafficRun run(text.format_scenario());
+  return text.format_scenario();
+}
+
+TEST(RoadLanes, ALongChainOfCloseNodesIsDividedIntoBoundedJunctionsWithAWarning) {
+  const TrafficRun run(make_close_node_scenario());
   EXPECT_LT(std::ranges::max(run.get_network().turns, {}, &Turn::length_mm).length_mm, 420'000);
-  EXPECT_THAT(list_compile_warnings(text.format_scenario()),
+  EXPECT_THAT(list_compile_warnings(make_close_node_scenario()),
               testing::Contains(HasSubstr("leave no room for a car")));
+}
+
+// Junctions whose turns overlap merge up to 400 m, and others up to 150 m.
+TEST(KnownIssueTest, NoTurnOfALongChainOfCloseNodesExceeds170Metres) {
+  const TrafficRun run(make_close_node_scenario());
+  const auto max_length_mm = std::ranges::max(run.get_network().turns, {}, &Turn::length_mm).length_mm;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_length_mm, 170'000), "max_length_mm");
 }
 
 /// A random tree of roads. With `is_cut`, each is drawn in pieces, in a random order and direction.
