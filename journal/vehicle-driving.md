@@ -99,3 +99,6 @@ Their overlaps were not checked, because the compiler sweeps only cars.
 ## Open
 
 Overloaded two-way grids take 1,402, 1,365 and 1,776 s (means of four seeds), which is 1.3 to 1.7 times as long as with the earlier rules, which interleaved crossing streams without any signal. SUMO locks up on them, so there is no reference.
+
+No test can show that figure, because those rules are gone. With today's rules, ten overloaded grids took 0.87 to 1.24 times as long with signals as with `control: zipper` at each crossing.
+The two ratios above 1.1 had blocks of 20 m, which `KnownIssueTest.AGridOfSignalsIsNoSlowerWithShortStreets` covers.

@@ -17,6 +17,6 @@
   Removing leaving nodes from the holders of histories too: a pending commit could then never complete with one host left, and no audit covers its ticks.
 - **Cost:** With fewer than two staying hosts, runs halt at the signal instead of at the exit. If all nodes get SIGTERM while a coordinator runs, they wait for `--drain-timeout`, as does a node beside an unlisted run.
   An exit at the timeout or without a leader has status 3 instead of 0. No format or message has changed.
-- **Remains:** A node gives up after 5 s without a leader, as documented, with status 3.
+- **Remains:** A node gives up after 5 s without a leader, as documented, with status 3 (`KnownIssueTest.ALeavingNodeHandsOverIfALeaderReturnsWithinItsTimeout`).
 - **Tests:** `NoticeTest`, with 24 seeds of notice with too few targets, and `test_a_node_without_a_target_exits_with_status_3`. `NodesExitSoonIfTooFewHostsRemainToTakeOver` required that all three nodes
   of a cluster exit within 5 s with the only copies. That case is now `NodesWithoutATargetExitAtTheirTimeoutAndReportSoleCopies`, and the other case also checks the last host's disk.

@@ -25,3 +25,4 @@
 - **Tests.** `Crossings.ANarrowSectionEmptiesForPedestriansInTheirPhase` and `Crossings.PedestriansCrossANarrowSectionBetweenVehiclesInTheVehiclesPhase` fail without the fixes.
   `VehicleProperties.NarrowStreetsWithCrossingsEmpty` passed 400 seeds without the last resort, and `TrafficReach` covers the same scenarios.
   Of 3,600 further seeds of `NarrowStripsAlongLanesEmpty`, six need the last resort, for five before; seed 1026 is the new one.
+- **Remains.** With a car every 2 s, pedestrians wait for their phase (`KnownIssueTest.PedestriansCrossANarrowSectionWithSteadyTrafficWithinTwoMinutes`).

@@ -7,4 +7,4 @@
 - **Cost:** one more layout is decoded per request.
 - **Test:** `TickReplayer.RefusesARangeOfRecordsWithAThinnedTick`.
 - **Remainder:** a range whose records exceed 64 MiB still gets status 503. It was left so: on that status, the `cluster download` of the last release halves its range,
-  and on status 400 it fails.
+  and on status 400 it fails. `KnownIssueTest.ARangeOfRecordsOver64MiBIsAnInputError` shows it.

@@ -8,5 +8,5 @@
   holder, or that a fork copies, moves to files too. A fork copies from its parent's archive, and waits up to 10 s for that to load.
 - **Rejected:** Admitting the whole scan. A node whose listing times out would then delay each group of runs by 60 s, instead of all of them once.
 - **Cost:** After a change of the leader, long finished runs become readable one after the other.
-- **Remains:** One history, and those of the running runs, are still whole in the heap while they load.
+- **Remains:** One history, and those of the running runs, are still whole in the heap while they load (`KnownIssueTest.ANewLeaderAssemblesALongHistoryWhileItFetchesIt`).
 - **Test:** `LongRunTest.ANewLeaderFetchesABoundedNumberOfHistoriesAtOnce`, `.LongHistoriesLoadOneAtATimeBesideShortOnes`, `.AForkListsOnlyItsSharedTicksAndFetchesNoHistory`.

@@ -14,4 +14,4 @@
 - **Rejected:** Refills of only snapshots are about 15 times as large. Deltas that apply to the entities in the order of their IDs would combine with any chain and need no
   refusal, but are a new format, which nodes of an earlier release cannot read.
 - **Limit:** Chains that an earlier release has already combined are not detected.
-- **Test:** `RefillChainTest.ListedRecordsDecodeAfterALaterGenerationReplacesTheStartOfTheirChain`.
+- **Test:** `RefillChainTest.ListedRecordsDecodeAfterALaterGenerationReplacesTheStartOfTheirChain`. `RefillChainKnownIssueTest` shows the cost and the limit.

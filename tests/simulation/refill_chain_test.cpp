@@ -1,6 +1,7 @@
 // A store combines the records of several refills in one chain, so each combination must decode.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/coordinator/execution/refill_planner.h"
 #include "protocol/node/store/region_replay.h"
@@ -29,6 +30,8 @@ class RefillChainTest : public testing::Test {
       batch.ticks.emplace_back(reference_.get_summary(tick)).generation = generation;
     history_->apply_batch(encode_history_batch(batch));
   }
+
+  void clear_history() { history_ = std::make_shared<SharedHistory>(History()); }
 
   /// Returns the frames of the ticks up to `last_tick`; none if the planner refuses them.
   Bytes refill_ticks(Tick last_tick) {
@@ -82,7 +85,7 @@ class RefillChainTest : public testing::Test {
   }
 
   const ReferenceRun& reference_ = get_test_run(1);
-  const std::shared_ptr<SharedHistory> history_ = std::make_shared<SharedHistory>(History());
+  std::shared_ptr<SharedHistory> history_ = std::make_shared<SharedHistory>(History());
   ThreadPool pool_{1};
   const TemporaryDirectory directory_;
   SegmentStore store_{get_system_file_system(), directory_.get_path(), kRun};
@@ -110,6 +113,33 @@ TEST_F(RefillChainTest, ABlockWithAscendingGenerationsIsRefilled) {
   commit_ticks(kLaterGeneration, {kBoundaryTick, kLastTick});
   store_frames(refill_ticks(kLastTick));
   EXPECT_EQ(count_decodable_records(), kRegionCount * (kLastTick + 1));
+}
+
+using RefillChainKnownIssueTest = RefillChainTest;
+
+TEST_F(RefillChainKnownIssueTest, TicksAfterAReplacedChainStartAreRefilled) {
+  commit_ticks(kEarlierGeneration, {0, kLastTick});
+  commit_ticks(kLaterGeneration, {0, kBoundaryTick - 1});
+  store_frames(refill_ticks(kLastTick));
+  const size_t record_count = count_decodable_records();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(record_count, kRegionCount * (kLastTick + 1)), "record_count");
+}
+
+TEST_F(RefillChainKnownIssueTest, ChainsThatAnEarlierReleaseHasCombinedAreListedOnlyIfTheyDecode) {
+  // With this history, the planner starts the chains at kBoundaryTick, as that release did after a
+  // replacement.
+  commit_ticks(Generation(0), {0, kBoundaryTick - 1});
+  commit_ticks(kEarlierGeneration, {kBoundaryTick, kLastTick});
+  store_frames(refill_ticks(kBoundaryTick + 1));
+  clear_history();
+  commit_ticks(kEarlierGeneration, {0, kLastTick});
+  store_frames(refill_ticks(kLastTick));
+  testing::TestPartResultArray decoding_failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&decoding_failures);
+    count_decodable_records();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(decoding_failures.size(), 0), "decoding_failures");
 }
 
 }  // namespace

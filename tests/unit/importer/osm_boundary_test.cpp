@@ -210,5 +210,25 @@ TEST_F(OsmBoundaryTest, MainRoadsLeaveAPolygonWhoseBoxIsTheBounds) {
   }
 }
 
+// split-ways-change-exits.
+TEST_F(OsmBoundaryKnownIssueTest, SplittingAWayDoesNotChangeTheExitsOfAnExtractWithoutBounds) {
+  const auto count_exits = [this](bool is_split) {
+    MapBuilder map;
+    add_open_grid(map, {4, 4}, "highway=residential", true, [] { return 50.0; });
+    // Two ways that were not cut at the edge of the extract.
+    for (const Vector2& corner : {Vector2{0, 300}, Vector2{300, 300}}) {
+      const Vector2 middle = {2 * corner.x - 150, 1000};
+      const Vector2 end = {3 * corner.x - 300, 1700};
+      if (is_split) map.add_way({corner, middle}, "highway=residential");
+      map.add_way(is_split ? VectorRing{middle, end} : VectorRing{corner, middle, end},
+                  "highway=residential");
+    }
+    return import_objects(map.format_objects(), {.agent_count = 20}).exits.size();
+  };
+  const size_t unsplit_exit_count = count_exits(false);
+  const size_t split_exit_count = count_exits(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(split_exit_count, unsplit_exit_count), "split_exit_count");
+}
+
 }  // namespace
 }  // namespace throng
