@@ -159,7 +159,8 @@ SIMULATION_TEST(CostSliceTest, ANodeSearchesLocallyWhileItCannotReachItsSolver) 
 // A later map makes peers of two nodes whose calls for slices have failed.
 SIMULATION_TEST(KnownIssueTest, ALastingDeadLinkToASolverCausesNoRecovery) {
   uint64_t recovery_count = 0;
-  for (uint64_t seed = 0; seed < 3; ++seed) {
+  // Not every order of events leads to such a map.
+  for (uint64_t seed = 0; seed < 30 && recovery_count == 0; ++seed) {
     SharingCluster cluster(seed);
     cluster.start_run_with_unreachable_solvers();
     recovery_count += cluster.run_until_finished(TestCluster::kRun).counters.recovery_count;
