@@ -1,12 +1,16 @@
-# Departed nodes kept later ones from leaving
+# Departed nodes keep later ones from leaving (open)
 
-- **Found by:** the tester of the departure fixes (a model), in 6 of 6 attempts. It was a cost of the fix of [drain-while-unconfirmed](drain-while-unconfirmed.md), which stays.
-- **How it showed:** Two nodes exited with status 0 after SIGTERM, and the leader's process restarted and led again. While a listed run was running or cancelled, the next SIGTERM ended with status 3
-  at its timeout, and a drain did not end.
-- **Cause:** A new process cannot tell that etcd is intact, and awaits the known nodes. Nothing stored that a leaving node was released, so those two counted as possible holders of further ticks.
-- **Fix:** The ID of a leaving node expires before its release. Expired IDs are part of the versioned list of drains, which the nodes store too. A node is expected again once it answers the leader
-  and is not leaving; merely being a member of a former standby no longer suffices.
-- **Not stored:** A release with one staying host, because the node keeps the second copies. Nor one while etcd may lack writes, because the new version could supersede a lost list.
-  Such a node expires after 10 minutes, as before.
-- **Cost:** An exit takes one more write of etcd, or 1 s while etcd is down. After the restore of a backup from the time of its absence, a node that had returned is awaited only once another node reports the later list.
-- **Tests:** `NoticeTest.DepartedNodes*` and `NoSuccessorAwaitsDepartedNodes`.
+- **Found by:** the tester of the departure fixes (a model), in 6 of 6 attempts.
+- **How it showed:** Two nodes exit with status 0 after SIGTERM, and the leader's process restarts and leads again. While a listed run is running or cancelled, the next SIGTERM ends with status 3
+  at its timeout, and a drain does not end. The records are copied all the same. `cluster drain --lost` of the departed nodes ends the wait.
+- **Cause:** A new process cannot tell that etcd is intact, and awaits the known nodes. Nothing stores that a leaving node was released, so those two count as possible holders of further ticks.
+- **It is a cost of the fix of [drain-while-unconfirmed](drain-while-unconfirmed.md),** which stays, because that bug lost data.
+- **Failed attempt, reverted:** The ID of a leaving node expired before its release, in the versioned list of drains. A node that was down when the other returned kept the list with that expiry.
+  After a loss of etcd the leader adopted it and did not await the returned node. The tester of the fix (a model) saw a confirmed count fall from 549 to 248, a finished run denied, and a deletion on one host undone.
+  `NoticeTest.ANodeThatReturnedIsAwaitedAlsoIfOnlyANodeThatMissedTheReturnAnswers` guards against that.
+- **Rejected:** Preferring the coordinator's identity file, because that coordinator can have missed the return too. Ignoring released nodes only for exits and drains, because a returned node may know
+  further ticks that the leaving one holds, which is the loss of drain-while-unconfirmed.
+- **What a fix needs:** A returned node must store nothing until every list with its release is superseded, or until enough hosts have the later list that each confirmation meets one.
+  By reading, the expiry after 10 minutes has the same gap; no test shows it.
+
+`KnownIssueTest.DepartedNodesDoNotKeepALeavingNodeAfterARestartOfTheLeader` shows the bug, and is expected to fail.

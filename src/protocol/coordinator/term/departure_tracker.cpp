@@ -3,12 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace throng {
-namespace {
-
-/// A node leaves also while the metadata store is down.
-constexpr Duration kExpiryWriteTimeout = std::chrono::seconds(1);
-
-}  // namespace
 
 void DepartureTracker::update_departures(const RunScheduler& run_scheduler) {
   // A new leader may have heard from the leaving nodes only.
@@ -37,11 +31,8 @@ void DepartureTracker::update_departures(const RunScheduler& run_scheduler) {
     if (const std::optional<std::string_view> dependency = find_node_dependency(evidence)) {
       if (node.logged_dependencies.insert(*dependency).second)
         spdlog::info("node {} may not exit yet: {}", member->id, *dependency);
-      run_table_.add_known_node(member->id);
-      node.expiry_deadline.reset();
       continue;
     }
-    if (!store_expiry(member->id, node)) continue;
     spdlog::info("node {} may exit", member->id);
     node.is_released = true;
     holder_sessions_.erase(member->id);
@@ -49,23 +40,6 @@ void DepartureTracker::update_departures(const RunScheduler& run_scheduler) {
     envelope.set_may_exit(true);
     node_client_.send_envelope(member->id, Channel::kControl, std::move(envelope), nullptr);
   }
-}
-
-bool DepartureTracker::store_expiry(NodeId id, LeavingNode& node) {
-  // With one staying host, the node keeps the second copies. While the store may lack writes, a change of the
-  // list could supersede a later one, and without a cluster ID it would cause the offer of one.
-  if (node_client_.get_membership().list_placement_nodes().empty() || run_table_.may_lack_writes() ||
-      run_table_.get_stored_drain_list().cluster_id() == 0) {
-    run_table_.add_known_node(id);
-    return true;
-  }
-  if (!node.expiry_deadline) {
-    node.expiry_deadline = environment_.get_time() + kExpiryWriteTimeout;
-    if (!run_table_.has_node_expired(id)) run_table_.expire_node(id);
-    run_table_.store_edits([] {});
-  }
-  return std::ranges::count(run_table_.get_stored_drain_list().expired_nodes(), id) > 0 ||
-         environment_.get_time() >= *node.expiry_deadline;
 }
 
 bool DepartureTracker::detect_lost_holder() {

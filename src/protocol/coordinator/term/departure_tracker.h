@@ -9,7 +9,7 @@ namespace throng {
 /// Gathers the evidence of find_node_dependency for each leaving node, and tells it when it may exit.
 class DepartureTracker {
  public:
-  DepartureTracker(Environment& environment, const NodeClient& node_client, RunTable& run_table,
+  DepartureTracker(Environment& environment, const NodeClient& node_client, const RunTable& run_table,
                    const RunArchives& archives, const RunSweeper& sweeper)
       : environment_(environment),
         start_time_(environment.get_time()),
@@ -39,15 +39,10 @@ class DepartureTracker {
   struct LeavingNode {
     uint64_t session = 0;
     std::map<RunId, RunGoal> goals{};
-    /// Present once its ID has expired: until when the release waits for the metadata store.
-    std::optional<Time> expiry_deadline{};
     bool is_released = false;
     std::set<std::string_view> logged_dependencies{};
   };
 
-  /// Lets the ID of a dispensable node expire, so that no later leader awaits it. Returns false until the
-  /// metadata store has that.
-  bool store_expiry(NodeId id, LeavingNode& node);
   /// Whether a node whose copies an audit may have counted has failed since the previous call.
   bool detect_lost_holder();
   /// Sets the goals that are missing, and returns the least evidence of all runs.
@@ -58,7 +53,7 @@ class DepartureTracker {
   Environment& environment_;
   const Time start_time_;
   const NodeClient& node_client_;
-  RunTable& run_table_;
+  const RunTable& run_table_;
   const RunArchives& archives_;
   const RunSweeper& sweeper_;
   std::map<NodeId, LeavingNode> nodes_;

@@ -16,15 +16,7 @@ void NodeRegistry::accept_node_list(NodeId node, const wire::NodeList& node_list
   if (run_table_.restore_drain_list(node_list.drain_list())) {
     spdlog::warn("node {} has a later list of draining nodes than the metadata store; it is now [{}]", node,
                  fmt::join(node_list.drain_list().nodes(), ", "));
-    add_members();
-  }
-}
-
-void NodeRegistry::add_members() {
-  for (const auto& [id, member] : membership_.get_members()) {
-    // DepartureTracker decides for a leaving node, which stays a member after its exit.
-    if ((member.is_reachable && !member.is_leaving) || !run_table_.has_node_expired(id))
-      run_table_.add_known_node(id);
+    for (const auto& [id, member] : membership_.get_members()) run_table_.add_known_node(id);
   }
 }
 

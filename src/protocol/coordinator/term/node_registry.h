@@ -16,8 +16,6 @@ class NodeRegistry {
       : membership_(membership), run_table_(run_table) {}
 
   void accept_node_list(NodeId node, const wire::NodeList& node_list);
-  /// Makes the members known nodes, except those whose ID has expired and that have not returned.
-  void add_members();
   /// Sets the fields that a node stores, and returns their checksum.
   uint64_t describe_nodes(wire::NodeList& node_list) const;
   /// Whether another node has stored the ID of `node`.

@@ -77,7 +77,8 @@ void RunQueue::update_runs() {
   update_archives();
   const uint64_t version = node_client_.get_membership().get_version();
   if (std::exchange(membership_version_, version) != version) {
-    sweeper_.get_registry().add_members();
+    for (const auto& [id, member] : node_client_.get_membership().get_members())
+      run_table_.add_known_node(id);
     for (const auto& [run, archive] : archives_) archive->handle_membership_change();
   }
   schedule_runs();
