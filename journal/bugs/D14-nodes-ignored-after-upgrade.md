@@ -7,5 +7,7 @@
   A store with runs and no ID may be a backup too, so its first leader awaits the expected nodes.
 - **Rejected:** Letting any node with an ID outvote those without. One misconfigured node would then merge an upgraded cluster with its own, and a late node would still be ignored.
 - **Cost:** After an upgrade, the status is unconfirmed until the nodes of all hosts but one have reported. Copies of one cluster of an earlier release get the same ID, as copies of an upgraded one have.
-- **Remains:** The IDs differ if release ea1c0f74 drew the first one, or if the backup's first run was deleted before the upgrade.
+- **Regression:** The tester of the fix (a model) gave the first runs of two clusters of e060ed5 the same `run`. That release stored no submission time, so both got one ID and admitted each other's nodes.
+  Such a run now counts with the time of its first commit, as after `cluster recover`, and not at all without a commit. The ID waits for that run to load, until 10 s after the election.
+- **Remains:** The IDs differ if release ea1c0f74 drew the first one, or if the backup's first run was deleted before the upgrade. For e060ed5 they also differ if that run had no commit, or did not load in time.
 - **Tests:** `DerivedClusterIdTest`. `KnownIssueTest.NodesWithARandomClusterIdRegisterAfterTheRestoreOfABackupWithoutOne` shows the remainder, and is expected to fail.

@@ -13,7 +13,8 @@ using namespace std::chrono_literals;
 
 /// Three nodes that have finished a run under a release without cluster IDs. All servers are stopped.
 struct UnidentifiedCluster : TestCluster {
-  UnidentifiedCluster() : TestCluster({3, 3, 1}) {
+  explicit UnidentifiedCluster(Duration submission_delay = 0s) : TestCluster({3, 3, 1}) {
+    if (submission_delay > 0s) run_for(submission_delay);
     start_run();
     finish_run();
     forget_run(kRun);
@@ -155,6 +156,28 @@ SIMULATION_TEST(DerivedClusterIdTest, ClustersWithTheSameFirstRunIdGetDifferentI
     cluster.start_run();
     cluster.run_until("the store has an ID", [&] { return read_cluster_state(cluster).cluster_id() != 0; });
     cluster_ids.insert(read_cluster_state(cluster).cluster_id());
+  }
+  EXPECT_EQ(cluster_ids.size(), 2);
+}
+
+SIMULATION_TEST(DerivedClusterIdTest, TheFirstCommitTimeReplacesAMissingSubmissionTime) {
+  std::set<uint64_t> cluster_ids;
+  for (const Duration delay : {1s, 2s}) {
+    UnidentifiedCluster cluster(delay);
+    MetadataStore::Values backup = edit_metadata(
+        cluster, [](wire::ClusterState& state) { state.mutable_runs(0)->clear_spec_summary(); });
+    std::string& value = backup.at(fmt::format("runs/{:016x}", kRun));
+    auto spec = parse_message<wire::RunSpec>(view_as_bytes(value));
+    spec.clear_submit_unix_time_us();
+    value = spec.SerializeAsString();
+    restore_metadata(cluster, backup);
+    const uint64_t cluster_id = read_cluster_state(cluster).cluster_id();
+    ASSERT_NE(cluster_id, 0);
+    cluster_ids.insert(cluster_id);
+    visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+    cluster.remove_identity_files();
+    restore_metadata(cluster, backup);
+    EXPECT_EQ(read_cluster_state(cluster).cluster_id(), cluster_id);
   }
   EXPECT_EQ(cluster_ids.size(), 2);
 }

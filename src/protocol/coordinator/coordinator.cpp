@@ -75,7 +75,8 @@ class CoordinatorMachine final : public Coordinator {
                      [this] { return membership_.count_running_nodes(); }}),
         node_client_(environment, messenger_, membership_, config.max_table_send_bytes),
         run_table_(leadership_, metadata_store),
-        fence_(environment, config, messenger_, leadership_, run_table_),
+        fence_(environment, config, messenger_, leadership_, run_table_,
+               [this](RunId run) { return find_first_commit_time(run); }),
         cancellations_(environment, config),
         follower_(environment, leadership_, messenger_, files_),
         updates_(environment, 1ms, [this] { update_runs(); }),
@@ -494,6 +495,13 @@ class CoordinatorMachine final : public Coordinator {
           is_disk_full_ = available_bytes.value < kMinAvailableBytes;
           scheduler_.start_timer(kCacheCheckInterval, [this] { check_cache(); });
         });
+  }
+
+  std::optional<int64_t> find_first_commit_time(RunId run) {
+    const RunArchive* const archive = term_ ? term_->queue.find_loaded_archive(run) : nullptr;
+    if (archive == nullptr) return std::nullopt;
+    const std::vector<CommitMark> commits = archive->get_history().list_commits();
+    return commits.empty() ? 0 : commits.front().unix_time_us;
   }
 
   void change_role() {

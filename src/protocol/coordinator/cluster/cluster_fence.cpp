@@ -13,12 +13,14 @@ constexpr Duration kFirstRunTimeout = std::chrono::seconds(10);
 }  // namespace
 
 ClusterFence::ClusterFence(Environment& environment, const CoordinatorConfig& config, Messenger& messenger,
-                           Leadership& leadership, RunTable& run_table)
+                           Leadership& leadership, RunTable& run_table,
+                           FirstCommitTimeFinder find_first_commit_time)
     : environment_(environment),
       is_transient_(config.is_transient),
       messenger_(messenger),
       leadership_(leadership),
       run_table_(run_table),
+      find_first_commit_time_(std::move(find_first_commit_time)),
       file_(environment, config.data_directory) {
   leadership_.set_own_cluster_id(file_.get_identity().cluster_id());
   messenger_.set_cluster_id(leadership_.get_cluster_id());
@@ -133,9 +135,12 @@ std::optional<uint64_t> ClusterFence::derive_cluster_id(bool is_run_list_complet
       run_table_.find_stored_entry(get_run_id(run_table_.get_entries()[0])) == nullptr)
     return std::nullopt;
   for (const wire::RunEntry& entry : run_table_.get_stored_entries()) {
-    if (entry.has_spec_summary())
-      return mix_bits(mix_bits(get_run_id(entry)) + entry.spec_summary().submit_unix_time_us()) | 1;
-    if (!entry.is_deleted() && may_wait) return std::nullopt;
+    std::optional<int64_t> time_us;
+    if (entry.has_spec_summary()) time_us = entry.spec_summary().submit_unix_time_us();
+    // The first release stored no submission time, and clients of two clusters can choose the same run ID.
+    if (time_us == 0) time_us = find_first_commit_time_(get_run_id(entry));
+    if (time_us.value_or(0) != 0) return mix_bits(mix_bits(get_run_id(entry)) + *time_us) | 1;
+    if (!time_us && !entry.is_deleted() && may_wait) return std::nullopt;
   }
   return leadership_.get_state().proposed_cluster_id();
 }

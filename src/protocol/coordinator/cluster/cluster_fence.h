@@ -9,9 +9,13 @@ namespace throng {
 /// (docs/protocol.md#cluster-id).
 class ClusterFence {
  public:
+  /// For the leader: the Unix time of a run's first commit, in microseconds. Zero if the loaded history has
+  /// no commit, and absent until the run is loaded.
+  using FirstCommitTimeFinder = std::function<std::optional<int64_t>(RunId)>;
+
   /// The references must outlive the fence.
   ClusterFence(Environment& environment, const CoordinatorConfig& config, Messenger& messenger,
-               Leadership& leadership, RunTable& run_table);
+               Leadership& leadership, RunTable& run_table, FirstCommitTimeFinder find_first_commit_time);
 
   /// Whether the sender of a heartbeat may register.
   bool admit_node(const wire::Envelope& envelope);
@@ -40,6 +44,7 @@ class ClusterFence {
   Messenger& messenger_;
   Leadership& leadership_;
   RunTable& run_table_;
+  const FirstCommitTimeFinder find_first_commit_time_;
   IdentityFile file_;
   /// While the cluster has no ID: that of each node with an ID or with data, the IDs of all nodes, and when
   /// the last new one of those came or the term began.
