@@ -143,6 +143,19 @@ SIMULATION_TEST(RecoveryTest, SurvivorsReceiveOnlyTheDifferenceFromTheirMap) {
   }
 }
 
+/// The UnavailableError with which the leader refuses to open kRun at once, or an empty string.
+std::string read_open_error(TestCluster& cluster) {
+  const auto answer = std::make_shared<std::exception_ptr>();
+  cluster.find_leader()->get_coordinator().open_run(
+      kRun, [answer](const std::exception_ptr& error, const RunView&) { *answer = error; });
+  try {
+    if (*answer) std::rethrow_exception(*answer);
+  } catch (const UnavailableError& error) {
+    return error.what();
+  }
+  return "";
+}
+
 SIMULATION_TEST(RecoveryTest, ReportsNoFewerTicksWhileTheHistoryIsUnreachable) {
   TestCluster cluster({6, 6, 2});
   cluster.start_run(150);
@@ -163,10 +176,14 @@ SIMULATION_TEST(RecoveryTest, ReportsNoFewerTicksWhileTheHistoryIsUnreachable) {
   }
   cluster.block_links(sides[0], sides[1]);
   const Tick reported_count = cluster.get_checker().get_reported_tick_count(kRun);
-  cluster.run_until("the other side recomputes the run", [&] {
-    const auto has_durable_ticks = [](const NodeStatus& node) { return node.durable_tick_count > 0; };
-    return std::ranges::any_of(cluster.get_status().nodes, has_durable_ticks) &&
-           cluster.find_leader()->address != sides[0][0];
+  cluster.run_until("the other side finds no history", [&] {
+    const std::optional<RunStatus> status = cluster.find_run_status(kRun);
+    return status && cluster.find_leader()->address != sides[0][0] &&
+           read_open_error(cluster).starts_with("only 0 of");
+  });
+  cluster.run_until("the other side commits recomputed ticks", [&] {
+    const std::string error = read_open_error(cluster);
+    return error.starts_with("only ") && !error.starts_with("only 0 of");
   });
   EXPECT_GE(cluster.find_run_status(kRun)->committed_tick_count, reported_count);
   std::exception_ptr answer;
