@@ -8,4 +8,6 @@
   because an earlier release keeps the field without updating it. While an entry lacks either and the run is loading, the status is unconfirmed. If the run cannot load, only its own status is.
 - **Rejected:** Confirming nothing until all runs are loaded: that takes 2 s after each takeover, and 30 s for a run with unreachable history. Null values: clients of the releases expect numbers.
 - **Cost:** About 20 bytes per running run in each write of etcd, and one decoded tick summary per commit instead of one per run and status. The first leader after an upgrade rewrites each entry, and is unconfirmed until all runs have loaded.
-- **Tests:** `UnloadedRunStatusTest`. `RecoveryTest.ReportsNoFewerTicksWhileTheHistoryIsUnreachable` took an agent count for the sign of a recomputation, and now asks the nodes' durable ticks.
+- **Regression:** The tester of the fix (a model) lost the history of a run of eac698f before the upgrade. Its entry never got a summary, so the cluster was unconfirmed for 30 s after every takeover.
+  The first leader that loads the run without its history now stores that in the summary, and later ones do not wait. The run's own status stays unconfirmed, because its agent count is unknown.
+- **Tests:** `UnloadedRunStatusTest`. `RecoveryTest.ReportsNoFewerTicksWhileTheHistoryIsUnreachable` took an agent count for the sign of a recomputation, and now waits until the reachable committed ticks have risen from 0.

@@ -73,5 +73,30 @@ SIMULATION_TEST(UnloadedRunStatusTest, TheEntriesOfAnEarlierReleaseAreUnconfirme
   EXPECT_EQ(state.runs(0).spec_summary().owner(), "owner");
 }
 
+SIMULATION_TEST(UnloadedRunStatusTest, OnlyTheFirstLeaderAwaitsTheLostHistoryOfAnEarlierRelease) {
+  TestCluster cluster({3, 3, 2});
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.run_for(5s);
+  cluster.forget_run(kRun);
+  visit_servers(cluster, [&](Server& server) { cluster.stop_server(server); });
+  for (Server& node : cluster.get_nodes())
+    std::erase_if(node.disk.files,
+                  [](const auto& file) { return file.first.find("history") != std::string::npos; });
+  const auto metadata = edit_metadata(cluster, [](wire::ClusterState& state) {
+    state.mutable_runs(0)->set_model_version(kModelVersion - 1);
+    state.mutable_runs(0)->clear_history_summary();
+  });
+  restore_metadata(cluster, metadata);
+  EXPECT_FALSE(cluster.get_status().is_confirmed);
+  cluster.run_for(30s);
+  EXPECT_TRUE(cluster.get_status().is_confirmed);
+  cluster.stop_server(*cluster.find_leader());
+  cluster.run_for(10s);
+  const ClusterStatus status = cluster.get_status();
+  EXPECT_TRUE(status.is_confirmed);
+  EXPECT_FALSE(status.runs.at(0).is_confirmed);
+}
+
 }  // namespace
 }  // namespace throng

@@ -50,8 +50,13 @@ std::optional<wire::HistorySummary> Committer::summarize_history(Tick tick_count
 }
 
 void Committer::update_history_summary() {
-  if (const auto summary = summarize_history(get_entry().marked_tick_count()))
+  if (const auto summary = summarize_history(get_entry().marked_tick_count())) {
     run_table_.set_history_summary(run_, *summary);
+  } else if (!has_current_history_summary(get_entry())) {
+    wire::HistorySummary placeholder;
+    placeholder.set_tick_count(kNoTick);
+    run_table_.set_history_summary(run_, placeholder);
+  }
 }
 
 void Committer::begin_generation(Generation generation) {

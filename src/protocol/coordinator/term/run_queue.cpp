@@ -368,7 +368,9 @@ void RunQueue::describe_cluster(ClusterStatus& status) const {
     if (entry.is_deleted()) continue;
     status.runs.push_back(describe_run(entry));
     const RunArchive& archive = *archives_.at(get_run_id(entry));
-    status.is_confirmed &= !archive.is_loading() || archive.has_summaries(entry);
+    // Only the first leader awaits a history that is missing; the run's own status stays unconfirmed.
+    const bool is_history_missing = entry.history_summary().tick_count() == kNoTick;
+    status.is_confirmed &= !archive.is_loading() || archive.has_summaries(entry) || is_history_missing;
   }
   status.unlisted_run_count = sweeper_.get_unlisted_runs().size();
   status.removal_blockers = list_removal_blockers(sweeper_);
