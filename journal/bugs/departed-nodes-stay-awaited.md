@@ -11,6 +11,6 @@
 - **Rejected:** Preferring the coordinator's identity file, because that coordinator can have missed the return too. Ignoring released nodes only for exits and drains, because a returned node may know
   further ticks that the leaving one holds, which is the loss of drain-while-unconfirmed.
 - **What a fix needs:** A returned node must store nothing until every list with its release is superseded, or until enough hosts have the later list that each confirmation meets one.
-  By reading, the expiry after 10 minutes has the same gap; no test shows it.
+  The expiry after 10 minutes [has the same gap](stale-expiry-of-returned-node.md).
 
 `KnownIssueTest.DepartedNodesDoNotKeepALeavingNodeAfterARestartOfTheLeader` shows the bug, and is expected to fail.

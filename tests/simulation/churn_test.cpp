@@ -1,5 +1,7 @@
 // Nodes that keep joining, leaving or restarting halt nothing.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/common/timing.h"
 #include "simulation/metadata_loss_fixture.h"
 
@@ -111,6 +113,24 @@ SIMULATION_TEST(ChurnTest, TheIdsOfReplacedNodesExpireUntilTheyReturn) {
   cluster.run_for(2s);
   EXPECT_EQ(find_node_state(cluster, NodeId{2}), NodeState::kLive);
   EXPECT_THAT(read_cluster_state(cluster).known_nodes(), testing::ElementsAre(0, 1, 2));
+}
+
+// stale-expiry-of-returned-node.
+SIMULATION_TEST(KnownIssueTest, ANodeThatReturnedAfterItsExpiryIsAwaitedIfOnlyAStaleNodeAnswers) {
+  TestCluster cluster({3, 3, 1});
+  auto& nodes = cluster.get_nodes();
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(kRun);
+  cluster.stop_server(nodes[0]);
+  cluster.run_for(timing::kDepartureTime + 1min);
+  ASSERT_THAT(read_cluster_state(cluster).expired_nodes(), testing::ElementsAre(0));
+  cluster.stop_server(nodes[2]);
+  cluster.start_server(nodes[0]);
+  cluster.run_for(3s);
+  restore_metadata(cluster, {}, {&nodes[0], &nodes[1]});
+  const bool is_confirmed = cluster.get_status().is_confirmed;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed), "is_confirmed");
 }
 
 SIMULATION_TEST(ChurnTest, NoIdExpiresWhileItsNodeMayHaveTheOnlyCopyOfARun) {
