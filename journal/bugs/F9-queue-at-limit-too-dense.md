@@ -17,7 +17,7 @@
   Factors of 2 and 4 gave peaks of up to 5.5. Several tests of flows fail for 1 to 2% of their seeds with any rules; of the equivalent factors from 1.1 to 1.4, those of 1.2, 1.3 and 1.4 pass their fixed seeds.
   Exempting those who have just crossed a door let a door that only counts change positions. Bends between people with different passages delayed passers-by.
 - **Cost.** A few vector operations per block.
-- **Test.** `test_queue_at_an_oblique_limited_gate_keeps_the_documented_density`.
+- **Tests.** `test_queue_with_the_default_seed_and_start_keeps_the_documented_density` is the original case. `test_queue_at_an_oblique_limited_gate_keeps_the_documented_density` has six seeds and staggered starts.
 
 ## What remains
 

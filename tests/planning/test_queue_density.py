@@ -13,34 +13,46 @@ from throng_cli import run_throng
 MAX_QUEUE_DENSITY = 5
 
 
-def measure_peak_densities(directory: Path, max_start_delay_s: float) -> list[float]:
-    """For six seeds of 300 people before a gate of 1.2 m in a plan that is rotated by 30 degrees."""
+def create_gate_scenario(**group_keys: object) -> dict[str, object]:
+    """300 people before a gate of 1.2 m in a plan that is rotated by 30 degrees."""
 
     def format_rotated(area: shapely.Geometry) -> str:
         return str(shapely.to_wkt(rotate(area, 30, origin=(0, 0)), rounding_precision=3))
 
     walkable_area = shapely.box(-20, -50, 20, -30).union(shapely.box(-0.6, -30, 0.6, -27))
     gate_area = shapely.box(-0.6, -27.5, 0.6, -27)
-    scenario = {
+    return {
         "levels": [{"id": "ground", "walkable": format_rotated(walkable_area)}],
         "exits": [{"id": "gate", "area": format_rotated(gate_area), "flow_limit": 0.08}],
         "groups": [
             {
                 "id": "crowd",
                 "count": 300,
-                "start_delay": {"uniform": [0, max_start_delay_s]},
+                **group_keys,
                 "area": format_rotated(shapely.box(-20, -50, 20, -35)),
             }
         ],
     }
-    path = directory / "scenario.json"
-    densities = []
-    for seed in range(1, 7):
-        path.write_text(json.dumps(scenario | {"seed": seed}))
-        output_directory = directory / f"run-{seed}"
-        run_throng("reference", path, "--ticks", 3000, "--threads", 1, "--output", output_directory)
-        densities.append(json.loads(run_throng("report", output_directory, "--json"))["peak_density"])
-    return densities
+
+
+def measure_peak_density(scenario: dict[str, object], tick_count: int, output_directory: Path) -> float:
+    path = output_directory.with_suffix(".json")
+    path.write_text(json.dumps(scenario))
+    run_throng("reference", path, "--ticks", tick_count, "--threads", 1, "--output", output_directory)
+    return float(json.loads(run_throng("report", output_directory, "--json"))["peak_density"])
+
+
+def measure_peak_densities(directory: Path, max_start_delay_s: float) -> list[float]:
+    """For six seeds."""
+    scenario = create_gate_scenario(start_delay={"uniform": [0, max_start_delay_s]})
+    return [
+        measure_peak_density(scenario | {"seed": seed}, 3000, directory / f"run-{seed}")
+        for seed in range(1, 7)
+    ]
+
+
+def test_queue_with_the_default_seed_and_start_keeps_the_documented_density(tmp_path: Path) -> None:
+    assert measure_peak_density(create_gate_scenario(), 4000, tmp_path / "run") <= MAX_QUEUE_DENSITY
 
 
 def test_queue_at_an_oblique_limited_gate_keeps_the_documented_density(tmp_path: Path) -> None:
