@@ -16,3 +16,20 @@
 - **Tests.** `CapacitySweep.ALaneDropOfAnyLengthPassesTheFlowOfOneLane`, `TheBranchesOfAForkShareTheLanesOfANarrowerRoadBeforeIt`, `ASingleTrackOfAnyLengthPassesTheFlowOfOneLane` and
   `ASingleTrackWithSideStreetsPassesTheFlowOfOneLane`.
 - **Limit.** With side streets under 25 m apart, a single track is a chain of large junctions: 200 cars take 619 s at 20 m and 2,675 s at 10 m, for 396 s at 50 m.
+
+## Regressions of the fix (fixed)
+
+The tester of the fix (a model) found both on a bridge of 50 m, which had become one junction.
+
+### A closed door trapped cars that had an open road
+
+- **Symptom.** Cars that started on the bridge, 20 m before a closed door, were never born, although the road behind them was open.
+- **Cause.** An origin in a junction took the first path to each street. That of the road behind it passed the door, made a U-turn, and passed it again. Any junction of several vertices had this fault.
+- **Fix.** It takes the shortest path. A trip within one junction passes no stop line, so a bridge with both an origin and a destination stays a street.
+- **Tests.** `ShortBottlenecks.AClosedDoorOnABridgeTrapsNoVehicleOnItsOwnSide` and `AClosedDoorStopsATripWithinABridge`.
+
+### Fixed-time signals at its ends were refused
+
+- **Symptom.** A file with a signal at each end, which release ea1c0f74 runs, got the error "is in the same junction". One signal was refused too, since it gave the far end no green.
+- **Fix.** A bridge within 30 m of a fixed-time signal stays a street (`list_split_ways`). Its directions exclude each other at its vertices.
+- **Test.** `ShortBottlenecks.EachEndOfABridgeCanHaveAFixedTimeSignal`.

@@ -31,10 +31,38 @@
   | An exempt grant frees its room on the lane before, like any other | The junction before admitted cars that then stood in it. One of 100 random districts took 5,332 s for 1,092 s |
 
 - **Cost.** Each of the two flags takes an unused byte of `Turn`, so earlier world files open, and keep their junctions. Porto Alegre with 30,000 cars needs the same CPU time, and its times
-  for 50% and 95% change by about 1%. Its last car leaves after 2,820 to 2,900 s instead of 2,570 to 2,640 s, at the south-western exits. That remains without the fixes of F6 and of causes 4 and 5, so it probably
-  comes from routes that the other fixes made faster; this was not isolated.
+  for 50% and 95% change by about 1%. Its last car leaves after 2,820 to 2,900 s instead of 2,570 to 2,640 s, at the south-western exits. The third regression below fixes that.
 - **Tests.** `CapacitySweep.*` and `ShortRoads.ADenseGridIsNoSlowerThanOneWithLongerStreets`.
 - **Open,** with tests that are expected to fail.
   - A fork 14 m or more after a drop from three lanes to two takes 1.5 to 1.7 times as long as a nearer one, since drivers choose a lane only for the next junction:
     `KnownIssueTest.AForkShortlyAfterADropToTwoLanesKeepsItsCapacity`.
-  - A grid of signals with blocks of 25 m takes 2.9 times as long as with 45 m: `AGridOfSignalsIsNoSlowerWithShortStreets`.
+  - A grid of signals with blocks of 25 m takes 2.8 times as long as with 45 m: `AGridOfSignalsIsNoSlowerWithShortStreets`.
+
+## Regressions of the fix (fixed)
+
+The tester of the fix (a model) found all three.
+
+### A queue at a lane drop deadlocked a junction
+
+- **Symptom.** 12 of about 6,000 random networks stalled for good, among them plain grids.
+- **Cause.** A queue with exempt grants stood in a junction, and obstructed an overdue head. The other heads yielded to that one, although the queue waited for them.
+  No blocked cycle has an edge for yielding, so nobody escaped or parked.
+- **Fix.** Nobody yields to a head that a vehicle has obstructed for 10 s without moving (`has_standing_obstacle`). That vehicle holds a conflict, or is the last of the next lane and behind the head.
+  An edge for the yielding was not added, since it would resolve the cycle only by an escape or by parking.
+- **Test.** `ShortBottlenecks.NoHeadYieldsToOneThatAStandingQueueObstructs`.
+
+### A short second lane cut the capacity to 700 cars per hour
+
+- **Symptom.** With a second lane for 19 m before a street under 75 m, 100 cars took 512 s instead of 228 s.
+- **Cause.** A car with an exempt grant keeps its room on the lane before, which held one car.
+- **Fix.** A zipper is exempt only if each merging lane holds three cars (`has_long_approaches`). For widenings of 12 to 50 m at three speeds, no time is more than 4 s above that before F7's fix.
+- **Cost.** A zipper with a shorter approach needs room after it, as it did before that fix.
+- **Test.** `CapacitySweep.AShortWideningBeforeAShortStreetKeepsTheFlowOfOneLane`.
+
+### Porto Alegre's last cars were late
+
+- **Symptom.** With 20,000 cars, the last left after 2,407 s instead of 2,017 s. 300 cars took 652 s instead of 520 s through one pair of signals.
+- **Cause.** A street for one car before an actuated signal limited each lane, as in cause 5. In the run of 300 cars before the fix, some took a detour around it.
+- **Fix.** A protected turn of an actuated signal is requested early too, and the signal's owner evaluates its junction for such a request. The two runs take 1,977 s and 263 s.
+- **Test.** `CapacitySweep.StreetsForOneCarBetweenActuatedSignalsPassMostOfTheFlow`.
+- **Limit.** A fixed-time signal gets no early request, since a car could then pass it long after its green.

@@ -10,6 +10,7 @@
 #include "compiler/roads/road_cycles.h"
 #include "compiler/roads/road_dissection.h"
 #include "compiler/roads/road_flows.h"
+#include "compiler/roads/road_paths.h"
 #include "compiler/roads/road_route_nodes.h"
 #include "compiler/roads/road_sweeps.h"
 #include "world/road_footprint.h"
@@ -66,19 +67,42 @@ std::vector<RoadFootprint::Capsule> list_capsules(const RoadNetwork& network) {
   return capsules;
 }
 
+/// The passing places whose ends must be separate junctions, ascending. The phases of a fixed-time signal
+/// name the roads of one end, and a trip within one junction would pass no stop line.
+std::vector<uint32_t> list_split_ways(const RoadMap& map) {
+  // Exceeds the range of a fixed-time signal plus the extent of a junction around a node.
+  constexpr double kMaxSignalDistanceMm = 30000;
+  std::vector<uint32_t> split_ways;
+  for (uint32_t way = 0; way < map.graph.ways.size(); ++way) {
+    if (!map.graph.ways[way].is_passing_place()) continue;
+    const auto is_near_fixed_signal = [&](const JunctionSpec& spec) {
+      return !spec.phases.empty() &&
+             project_onto_path(map.graph.ways[way].center, {spec.at.x, spec.at.y}).distance_mm <
+                 kMaxSignalDistanceMm;
+    };
+    const auto is_on_way = [&](const WayPosition& position) { return position.way == way; };
+    if (std::ranges::any_of(map.scenario.junctions, is_near_fixed_signal) ||
+        (std::ranges::any_of(map.endpoints.origins, is_on_way) &&
+         std::ranges::any_of(map.endpoints.targets, is_on_way)))
+      split_ways.push_back(way);
+  }
+  return split_ways;
+}
+
 /// A turn cuts corners, so it can sweep a street that the lanes as drawn leave clear. Its junction then
 /// grows, which changes its turns, so this repeats until the junctions are stable.
 RoadArrays compile_roads(const RoadMap& map, CompileErrors& errors, ThreadPool& pool) {
   constexpr int kMaxRoundCount = 8;
   std::vector<WayOverlap> overlaps = list_lane_overlaps(map.graph, map.lanes, pool);
   append_slice(overlaps, list_tight_bends(map, pool));
-  RoadLayout layout(map, find_junction_zones(map.graph, map.lanes, overlaps), pool);
+  const std::vector<uint32_t> split_ways = list_split_ways(map);
+  RoadLayout layout(map, find_junction_zones(map.graph, map.lanes, overlaps, split_ways), pool);
   std::vector<std::vector<MovementPlan>> movements = plan_movements(layout, pool);
   std::vector<WayOverlap> swept_overlaps = list_swept_overlaps(layout, movements, pool);
   for (int round = 1; round < kMaxRoundCount; ++round) {
     append_slice(overlaps, swept_overlaps);
     append_slice(overlaps, locate_junction_specs(layout).missing_junctions);
-    JunctionZones zones = find_junction_zones(map.graph, map.lanes, overlaps);
+    JunctionZones zones = find_junction_zones(map.graph, map.lanes, overlaps, split_ways);
     if (zones == layout.get_zones()) break;
     layout = RoadLayout(map, std::move(zones), pool);
     movements = plan_movements(layout, pool);

@@ -273,6 +273,13 @@ class ControlBuilder {
       phases_.clear();
     } else {
       junction_.control = JunctionControl::kActuatedSignal;
+      for (const size_t turn : list_turns()) {
+        const auto is_protected = [&](const std::vector<uint8_t>& phase) {
+          return phase[turn] == kProtectedPriority;
+        };
+        turns_[turn].is_requested_early =
+            arms_[arm_turns_[turn].arm].is_short && std::ranges::any_of(phases_, is_protected) ? 1 : 0;
+      }
     }
   }
 
@@ -302,6 +309,17 @@ class ControlBuilder {
            !arm_turns_[turn].movement->path.get_inner_spans().empty();
   }
 
+  /// Whether each regular turn into `to_lane` starts on a lane that passes a full flow although its vehicles
+  /// keep their room on it, as those with a Turn::is_room_exempt grant do.
+  bool has_long_approaches(uint32_t to_lane) const {
+    // Room for three cars.
+    constexpr int32_t kMinApproachLengthMm = 20300;
+    return std::ranges::all_of(list_turns(), [&](size_t turn) {
+      return turns_[turn].to_lane != to_lane || !arm_turns_[turn].is_regular ||
+             arrays_.lanes[turns_[turn].from_lane].length_mm >= kMinApproachLengthMm;
+    });
+  }
+
   void add_priorities(const JunctionSpec* spec) {
     const bool is_zipper_specified = spec != nullptr && spec->control == JunctionSpec::Control::kZipper;
     const bool has_ranks = !is_zipper_specified && has_rank_conflict();
@@ -327,7 +345,8 @@ class ControlBuilder {
       if (!is_zipper || !is_merging(turn)) continue;
       junction_.control = JunctionControl::kZipper;
       turns_[turn].is_zipper = 1;
-      if (has_crossing || !does_room_limit_grants(turn)) continue;
+      if (has_crossing || !does_room_limit_grants(turn) || !has_long_approaches(turns_[turn].to_lane))
+        continue;
       for (Turn& other : turns_) {
         if (other.to_lane == turns_[turn].to_lane) other.is_room_exempt = 1;
       }

@@ -105,9 +105,10 @@ class FlowBuilder {
     drafts.emplace(street, std::move(draft));
   }
 
-  /// Of two paths to one street, the first is taken.
-  void add_junction_origins(uint32_t arc, int32_t offset_mm, OriginDrafts& drafts) const {
-    for (const JunctionPath& path : layout_.list_paths(arc, offset_mm)) {
+  /// Of two paths to one street, the shorter is taken: the other can pass a door before its U-turn.
+  void add_junction_origins(std::vector<JunctionPath> paths, OriginDrafts& drafts) const {
+    std::ranges::stable_sort(paths, {}, &JunctionPath::measure_length_mm);
+    for (const JunctionPath& path : paths) {
       if (path.to_street != kNoIndex && drafts.size() < kMaxOriginCount)
         add_origin(path.to_street, path.spans, drafts);
     }
@@ -115,18 +116,17 @@ class FlowBuilder {
 
   OriginDrafts list_origins(const WayPosition& position) const {
     OriginDrafts drafts;
+    std::vector<JunctionPath> paths;
     const JunctionZone* zone = find_zone(position);
     const int32_t length_mm = graph_.ways[position.way].get_length_mm();
-    // The direction away from the nearer node is first, since it needs no U-turn.
+    // The direction away from the nearer node.
     const uint32_t first_arc = 2 * position.way + (2 * position.offset_mm > length_mm ? 1 : 0);
     if (zone != nullptr && contains_start(*zone, first_arc) &&
         graph_.convert_offset_mm(first_arc, position.offset_mm) <= kAtNodeDistanceMm) {
-      std::vector<uint32_t> arcs = graph_.node_arcs[graph_.get_start_node(first_arc)];
-      std::ranges::stable_partition(arcs,
-                                    [&](uint32_t arc) { return !layout_.get_arc_streets(arc).empty(); });
-      for (const uint32_t arc : arcs) {
-        if (graph_.get_lane_count(arc) > 0) add_junction_origins(arc, 0, drafts);
+      for (const uint32_t arc : graph_.node_arcs[graph_.get_start_node(first_arc)]) {
+        if (graph_.get_lane_count(arc) > 0) append_slice(paths, layout_.list_paths(arc, 0));
       }
+      add_junction_origins(std::move(paths), drafts);
       return drafts;
     }
     for (const uint32_t arc : {first_arc, first_arc ^ 1}) {
@@ -138,9 +138,10 @@ class FlowBuilder {
                      drafts);
       } else if (has_lanes ||
                  (contains_start(*zone, arc ^ 1) && length_mm - offset_mm <= kNearNodeDistanceMm)) {
-        add_junction_origins(arc, offset_mm, drafts);
+        append_slice(paths, layout_.list_paths(arc, offset_mm));
       }
     }
+    add_junction_origins(std::move(paths), drafts);
     return drafts;
   }
 

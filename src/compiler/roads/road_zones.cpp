@@ -49,8 +49,9 @@ struct ZoneCluster {
 /// A gap is named by the zone before it.
 class ZoneFinder {
  public:
-  ZoneFinder(const WayGraph& graph, std::span<const LaneBundle> lanes, std::span<const WayOverlap> overlaps)
-      : graph_(graph), lanes_(lanes), overlaps_(overlaps) {}
+  ZoneFinder(const WayGraph& graph, std::span<const LaneBundle> lanes, std::span<const WayOverlap> overlaps,
+             std::span<const uint32_t> split_ways)
+      : graph_(graph), lanes_(lanes), overlaps_(overlaps), split_ways_(split_ways) {}
 
   JunctionZones find_zones() && {
     add_zones();
@@ -238,7 +239,9 @@ class ZoneFinder {
 
   void absorb_short_gaps(std::span<const uint32_t> gaps) {
     for (const uint32_t gap : gaps) {
-      if (measure_spare_mm(gap) < 0 || is_isolated_passing_place(zones_[gap].way))
+      const uint32_t way = zones_[gap].way;
+      if (measure_spare_mm(gap) < 0 ||
+          (is_isolated_passing_place(way) && !std::ranges::binary_search(split_ways_, way)))
         try_absorb_gaps({gap}, kMaxJunctionDiameterMm);
     }
   }
@@ -338,6 +341,7 @@ class ZoneFinder {
   const WayGraph& graph_;
   std::span<const LaneBundle> lanes_;
   std::span<const WayOverlap> overlaps_;
+  std::span<const uint32_t> split_ways_;
   /// Sorted by way and offset; at least two for each way.
   std::vector<ZoneDraft> zones_;
   /// By way, and one more.
@@ -350,8 +354,9 @@ class ZoneFinder {
 }  // namespace
 
 JunctionZones find_junction_zones(const WayGraph& graph, std::span<const LaneBundle> lanes,
-                                  std::span<const WayOverlap> overlaps) {
-  return ZoneFinder(graph, lanes, overlaps).find_zones();
+                                  std::span<const WayOverlap> overlaps,
+                                  std::span<const uint32_t> split_ways) {
+  return ZoneFinder(graph, lanes, overlaps, split_ways).find_zones();
 }
 
 }  // namespace throng

@@ -28,8 +28,9 @@ struct JunctionZones {
   bool operator==(const JunctionZones&) const = default;
 };
 
-/// Puts the nodes and `overlaps` into junctions (docs/roads.md). `lanes` are by arc.
+/// Puts the nodes and `overlaps` into junctions (docs/roads.md). `lanes` are by arc. The two ends of each of
+/// `split_ways`, which are ascending, become one junction only if they are too close for a street.
 JunctionZones find_junction_zones(const WayGraph& graph, std::span<const LaneBundle> lanes,
-                                  std::span<const WayOverlap> overlaps);
+                                  std::span<const WayOverlap> overlaps, std::span<const uint32_t> split_ways);
 
 }  // namespace throng

@@ -16,6 +16,8 @@ constexpr int32_t kFixedYieldTimeoutSeconds = 90;
 constexpr int32_t kRoundaboutYieldTimeoutSeconds = 12;
 /// A head waits this long for a platoon of equal priority that merges into the same lane.
 constexpr int32_t kPlatoonTimeoutSeconds = 12;
+/// Nobody yields to a head that waits for a vehicle which has stood for this long.
+constexpr int32_t kObstacleTimeoutSeconds = 10;
 constexpr int32_t kOverduePriority = kMaxTurnPriority + 1;
 
 /// Whether the head before `turn` is near the stop line, and plans to take it.
@@ -106,6 +108,27 @@ bool do_turns_cross(const RoadNetwork& network, uint32_t first, uint32_t second)
                                     &TurnConflict::turn);
 }
 
+/// Whether the front of `head` is too far ahead to follow `leader`, the last entry of the lane after `turn`.
+bool is_ahead_of_leader(const RoadNetwork& network, const LaneEntry& head, const Turn& turn,
+                        const LaneEntry& leader) {
+  const int32_t gap_mm =
+      leader.offset_mm + turn.length_mm + network.lanes[head.lane].length_mm - head.front_mm;
+  return gap_mm < (turn.is_zipper != 0 ? 1 - head.vehicle->length_mm : 0);
+}
+
+/// Whether a vehicle that has stood for kObstacleTimeoutSeconds keeps `head` from a grant for `turn`.
+/// `holder` is the result of find_conflict_holder.
+bool has_standing_obstacle(const Traffic& traffic, const LaneEntry& head, const Turn& turn,
+                           const LaneEntry* holder) {
+  const auto is_timed_out = [&](const LaneEntry& entry) {
+    return entry.vehicle->count_standing_seconds(traffic.get_second()) >= kObstacleTimeoutSeconds;
+  };
+  if (holder != nullptr && is_timed_out(*holder)) return true;
+  const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane);
+  return !entries.empty() && is_ahead_of_leader(traffic.network, head, turn, entries.back()) &&
+         is_timed_out(entries.back());
+}
+
 }  // namespace
 
 bool has_turn_room(const Traffic& traffic, const Vehicle& vehicle, const Turn& turn, int32_t spare_count,
@@ -190,8 +213,9 @@ void JunctionControls::list_junctions(const Traffic& traffic, std::span<const Si
   };
   // A signal without a head in its range keeps its state.
   const auto has_owned_signal = [&](const LaneEntry& head, const Street& street) {
-    if (street.length_mm - head.front_mm >
-        compute_detection_distance_mm(JunctionControl::kActuatedSignal, street.max_step_mm, head.step_mm))
+    if (street.length_mm - head.front_mm > compute_detection_distance_mm(JunctionControl::kActuatedSignal,
+                                                                         street.max_step_mm, head.step_mm) &&
+        !traffic.is_requesting_early(head))
       return false;
     const auto signal = std::ranges::lower_bound(signals, street.end_junction, {}, &SignalEntity::junction);
     return signal != signals.end() && signal->junction == street.end_junction &&
@@ -272,8 +296,11 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
       head.sequence = Sequence::kWaited;
       head.order = -standing_seconds;
     }
-    head.is_obstructed = head.priority != kRedPriority && head.is_requesting &&
-                         find_conflict_holder(traffic, *head.entry->vehicle, turn) != nullptr;
+    if (head.priority == kRedPriority || !head.is_requesting) continue;
+    const LaneEntry* holder = find_conflict_holder(traffic, *head.entry->vehicle, turn);
+    head.is_obstructed = holder != nullptr;
+    // The obstacle can wait for a head that yields to this one, and no blocked cycle lists that dependency.
+    if (has_standing_obstacle(traffic, *head.entry, turn, holder)) head.priority = kRedPriority;
   }
   std::erase_if(heads_, [](const Head& head) { return head.priority == kRedPriority; });
   std::ranges::sort(heads_, {}, [](const Head& head) {
@@ -310,7 +337,7 @@ void JunctionControls::grant_turn(const Traffic& traffic, const Head& head, Driv
         .front_mm = -turn.length_mm - head.distance_mm,
         .zipper_length_mm = compute_zipper_length_mm(traffic.network, turn, entry.zipper_length_mm)};
     const int32_t gap_mm = leader.offset_mm - merging.front_mm;
-    if (gap_mm < (turn.is_zipper != 0 ? 1 - vehicle.length_mm : 0)) return;
+    if (is_ahead_of_leader(traffic.network, entry, turn, leader)) return;
     if (gap_mm < compute_leader_range_mm(entry.step_mm)) {
       const int32_t following_step_mm =
           compute_merging_step_mm(gap_mm, leader.step_mm, merging.measure_zipper_distance_mm(leader));

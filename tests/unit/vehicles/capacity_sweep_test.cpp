@@ -68,6 +68,19 @@ TEST(CapacitySweep, ALaneDropOfAnyLengthPassesTheFlowOfOneLane) {
   expect_constant_capacity({3, 15, 22, 30, 45, 120}, kLaneCarCount, make_lane_drop(3, true));
 }
 
+TEST(CapacitySweep, AShortWideningBeforeAShortStreetKeepsTheFlowOfOneLane) {
+  for (const uint32_t lane_count : {2, 3}) {
+    const auto add_layout = [&](ScenarioText& text, double length) {
+      text.add_road({{-200, 0}, {0, 0}}, 1, true);
+      text.add_road({{0, 0}, {length, 0}}, lane_count, true);
+      text.add_road({{length, 0}, {length + 50, 0}}, 1, true);
+      text.add_road({{length + 50, 0}, {250, 0}}, 2, true);
+      text.add_flow({-180, 0}, {250, 0}, kLaneCarCount, 0);
+    };
+    expect_constant_capacity({12, 19, 23, 26, 32, 50}, kLaneCarCount, add_layout, 1.3);
+  }
+}
+
 TEST(CapacitySweep, TheBranchesOfAForkShareTheLanesOfANarrowerRoadBeforeIt) {
   for (const uint32_t lane_count : {1, 2}) {
     const auto add_layout = [&](ScenarioText& text, double length) {
@@ -138,6 +151,19 @@ TEST(CapacitySweep, StreetsForOneCarBetweenSideStreetsPassMostOfTheFlow) {
     add_opposed_streams(text, 5 * spacing, spacing, "");
   };
   expect_constant_capacity({18, 20, 22, 23, 30}, kLaneCarCount, add_layout, 1.25);
+}
+
+TEST(CapacitySweep, StreetsForOneCarBetweenActuatedSignalsPassMostOfTheFlow) {
+  const auto add_layout = [](ScenarioText& text, double spacing) {
+    text.add_road({{-200, 0}, {0, 0}, {spacing, 0}, {2 * spacing, 0}, {200, 0}}, 2, false);
+    text.add_flow({-180, 0}, {200, 0}, 2 * kLaneCarCount, 0);
+    text.add_flow({180, 0}, {-200, 0}, 2 * kLaneCarCount, 0);
+    for (const double x : {0.0, spacing, 2 * spacing}) {
+      text.add_road({{x, -100}, {x, 0}, {x, 100}}, 1, false);
+      text.add_flow({x, -80}, {x, 100}, 1, 0);
+    }
+  };
+  expect_constant_capacity({20, 22, 23, 24, 30}, kLaneCarCount, add_layout, 1.25);
 }
 
 TEST(CapacitySweep, AnOnRampWithItsOwnLaneKeepsTheCapacityAtAnyAngle) {

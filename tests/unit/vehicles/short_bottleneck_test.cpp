@@ -1,0 +1,103 @@
+// Queues, doors and signals at lane drops and short single tracks (F6 and F7 in journal/bugs).
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "scenario_text.h"
+
+namespace throng {
+namespace {
+
+/// Two exits, which are 200 m before and `east_x` metres after the origin of the x axis.
+std::string format_exit_sections(int east_x) {
+  return fmt::format(R"yaml(
+levels: [{{id: ground, walkable: 'POLYGON ((-5 -6, 65 -6, 65 6, -5 6, -5 -6))'}}]
+exits:
+  - {{id: west-exit, area: 'POLYGON ((-203 -3, -197 -3, -197 3, -203 3, -203 -3))'}}
+  - {{id: east-exit, area: 'POLYGON (({0} -3, {1} -3, {1} 3, {0} 3, {0} -3))'}}
+)yaml",
+                     east_x - 3, east_x + 3);
+}
+
+/// A single track from x = 0 to 50 between two roads.
+std::string format_bridge_scenario(std::string_view other_sections) {
+  return format_exit_sections(250) + R"yaml(
+duration: 2000
+roads:
+  - {id: west, line: [[-200, 0], [0, 0]]}
+  - {id: bridge, line: [[0, 0], [50, 0]], single_track: true}
+  - {id: east, line: [[50, 0], [250, 0]]}
+)yaml" + std::string(other_sections);
+}
+
+/// The number of vehicles of `flow` that do not arrive while a door in the middle of the bridge is closed.
+size_t count_trapped_vehicles(std::string_view flow) {
+  TrafficRun run(format_bridge_scenario(fmt::format(R"yaml(
+doors: [{{id: barrier, line: [[25, -6], [25, 6]]}}]
+events: [{{time: 0, close: barrier}}]
+vehicles: [{{id: cars, count: 5, {}}}]
+)yaml",
+                                                    flow)));
+  run.run_to_end();
+  return run.count_unfinished();
+}
+
+// The closures cause U-turns, whose conflicts are held by the queues that stand in the lane drops.
+TEST(ShortBottlenecks, NoHeadYieldsToOneThatAStandingQueueObstructs) {
+  TrafficRun run(format_exit_sections(379) + R"yaml(
+seed: 1
+duration: 1000
+roads:
+  - {id: west, line: [[-200, 0], [0, 0]], speed_limit: 8.3, lanes: 2}
+  - {id: west-approach, line: [[0, 0], [27, 0]], speed_limit: 8.3, lanes: 2}
+  - {id: track, line: [[27, 0], [102, 0]], speed_limit: 8.3, single_track: true}
+  - {id: east-approach, line: [[102, 0], [179, 0]], speed_limit: 8.3, lanes: 2}
+  - {id: side, line: [[179, -120], [179, 0]], priority: -1}
+  - {id: east, line: [[179, 0], [379, 0]], speed_limit: 8.3}
+vehicles:
+  - {id: eastbound, count: 60, from: [-170, 0], exits: [east-exit]}
+  - {id: joining, count: 10, from: [179, -100], exits: [east-exit]}
+  - {id: westbound, count: 60, from: [349, 0], exits: [west-exit]}
+events:
+  - {time: 46, close: west}
+  - {time: 66, open: west}
+  - {time: 90, close: east-exit}
+  - {time: 180, open: east-exit}
+)yaml");
+  run.enable_isolation_check(41);
+  run.run_to_end();
+  EXPECT_EQ(run.count_unfinished(), 0);
+}
+
+TEST(ShortBottlenecks, AClosedDoorOnABridgeTrapsNoVehicleOnItsOwnSide) {
+  for (const char* flow :
+       {"from: [5, 0]", "from: [45, 0]", "from: [-150, 0], to: [5, 0]", "from: [15, 0], to: [5, 0]"})
+    EXPECT_EQ(count_trapped_vehicles(flow), 0) << flow;
+}
+
+TEST(ShortBottlenecks, AClosedDoorStopsATripWithinABridge) {
+  EXPECT_EQ(count_trapped_vehicles("from: [10, 0], to: [40, 0]"), 5);
+}
+
+TEST(ShortBottlenecks, EachEndOfABridgeCanHaveAFixedTimeSignal) {
+  constexpr std::string_view kWestSignal =
+      "{id: west-signal, at: [0, 0], control: signal, "
+      "phases: [{roads: [west, bridge], duration: 30}, {roads: [bridge], duration: 50}]}";
+  constexpr std::string_view kEastSignal =
+      ", {id: east-signal, at: [50, 0], control: signal, offset: 40, "
+      "phases: [{roads: [east, bridge], duration: 30}, {roads: [bridge], duration: 50}]}";
+  for (const std::string_view east_signal : {kEastSignal, std::string_view()}) {
+    TrafficRun run(format_bridge_scenario(fmt::format(R"yaml(
+junctions: [{}{}]
+vehicles:
+  - {{id: eastbound, count: 20, from: [-150, 0], exits: [east-exit]}}
+  - {{id: westbound, count: 20, from: [200, 0], exits: [west-exit]}}
+)yaml",
+                                                      kWestSignal, east_signal)));
+    run.run_to_end();
+    EXPECT_EQ(run.count_unfinished(), 0) << east_signal;
+  }
+}
+
+}  // namespace
+}  // namespace throng
