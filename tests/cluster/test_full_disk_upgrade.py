@@ -91,9 +91,9 @@ def upgrade_and_move(disk: Path, target: Path) -> None:
         with fill_disk(disk, 280), start_cluster(disk / "cluster") as cluster:
             wait_until(lambda: len(list(cluster.directory.glob("nodes/*/runs/*/manifest"))) == 9)
             wait_until(lambda: len(list(cluster.directory.glob("etcd/*/member/throng.json"))) == 3)
-            assert {node["state"] for node in wait_until(lambda: cluster.get_status().get("nodes"))} == {
-                "disk_full"
-            }
+            wait_until(
+                lambda: [node["state"] for node in cluster.get_status().get("nodes", [])] == ["disk_full"] * 3
+            )
         subprocess.run(["cp", "-a", disk / "cluster", target], check=True)
 
 
