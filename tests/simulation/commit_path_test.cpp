@@ -155,14 +155,15 @@ SIMULATION_TEST(CommitPathTest, AFastRunWithoutFaultsHasNoRecovery) {
 
 struct WaitSample {
   Duration duration{};
-  /// The fraction of the statuses that name the metadata store or the history's fsync.
+  /// The fraction of the statuses that name the metadata store, an fsync or a replica.
   double commit_wait_fraction = 0;
 };
 
 /// Samples the status from tick 30 to the end of the run.
-WaitSample sample_waits(Duration compute_duration) {
+WaitSample sample_waits(Duration compute_duration, Duration disk_duration = Timing().disk) {
   TestCluster cluster({3, 3, 1});
   cluster.get_system().timing.compute = compute_duration;
+  cluster.get_system().timing.disk = disk_duration;
   cluster.start_run();
   const Time start_time = cluster.get_time();
   int status_count = 0;
@@ -170,8 +171,8 @@ WaitSample sample_waits(Duration compute_duration) {
   for (RunStatus status; status.state != RunState::kFinished; ++status_count) {
     cluster.run_for(7ms);
     status = cluster.find_run_status(kRun).value();
-    for (const WaitReason reason : {WaitReason::kMetadataStore, WaitReason::kHistorySync})
-      commit_wait_count += status.waiting_reason == format_wait_reason(reason) ? 1 : 0;
+    for (const char* const reason : {"the metadata store", "fsync of", "the replica's copy"})
+      commit_wait_count += status.waiting_reason.starts_with(reason) ? 1 : 0;
   }
   return {cluster.get_time() - start_time, static_cast<double>(commit_wait_count) / status_count};
 }
@@ -181,7 +182,16 @@ SIMULATION_TEST(CommitPathTest, ARunThatIsBoundByItsComputationDoesNotNameTheCom
   const WaitSample sample = sample_waits(20ms);
   // The computation limits the rate.
   ASSERT_GT(sample.duration, baseline.duration * 3 / 2);
-  EXPECT_LT(sample.commit_wait_fraction, 0.5);
+  EXPECT_LT(sample.commit_wait_fraction, 0.2);
+}
+
+SIMULATION_TEST(CommitPathTest, WritesAreNamedOnlyIfTheyBoundTheRate) {
+  const WaitSample overlapped = sample_waits(20ms, 40ms);
+  ASSERT_LT(overlapped.duration, sample_waits(20ms).duration * 6 / 5);
+  EXPECT_LT(overlapped.commit_wait_fraction, 0.2);
+  const WaitSample bound = sample_waits(1ms, 400ms);
+  ASSERT_GT(bound.duration, sample_waits(1ms).duration * 2);
+  EXPECT_GT(bound.commit_wait_fraction, 0.7);
 }
 
 }  // namespace
