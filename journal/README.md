@@ -53,6 +53,7 @@ code of its time; [docs/](../docs) describes today's. The developers, testers an
 | [keys-and-cell-shape](keys-and-cell-shape.md) | Keys and cell shape |
 | [large-runs](large-runs.md) | What grows with nodes and ticks in a run of 30 million |
 | [long-runs](long-runs.md) | Commands on long runs, and comparing large ones |
+| [loosened-tests](loosened-tests.md) | Tests that were loosened after a failing run |
 | [lost-responses](lost-responses.md) | Responses on stale streams |
 | [map-floors](map-floors.md) | Floors, capacities and exits from OpenStreetMap |
 | [mesh](mesh.md) | The mesh |

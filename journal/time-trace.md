@@ -185,3 +185,75 @@ One machine cannot step 5 M agents to the end in the time available, and has no 
 
 **Second question for 64 machines.** That run showed three costs that are now changed: the second run's history after a takeover, refills that outlast a partition, and `compare`.
 The queues' rules, the allocator and the audits have changed too. What does the job take with the optimized build and only the required faults, and do those changes hold at this size?
+
+### Method
+
+`benchmarks/evacuation_benchmark.py --agents 5000000 --retain-ticks 1000` on 64 virtual two-core machines with TLS, three coordinators of four cores, and a client of eight that read a box of 300 m twice per second.
+Each column is one run, on its own machines, whose speeds differ. Machines' shares are from `/proc/stat`, and the rest from traces of 6 to 8 s. The full size of 400 machines was not run with this code.
+All 296,990 digests of the first job equal those of `throng reference`. REFERENCE2
+
+**The limit** is the job's agent-steps at the shard tasks' cost at the peak, on all 128 cores. It leaves out the start, the comparison, the network and the order of the ticks.
+
+| | First job: e0b53429, default build, seed 4127 | Second job: d33c382b, optimized build, seed 5303 |
+| --- | --- | --- |
+| Faults | Two machines destroyed, the leader's power cut, SIGTERM to 7 nodes, 21 nodes cut off for 60 s | Two machines destroyed, the leader's power cut |
+| Ticks of the baseline; of the variant | 120,344; 176,644 | 130,210; 162,804 |
+| **Scenario file to comparison** | **980 s**; about 950 without SIGTERM and the partition | **839 s**; 840 are required |
+| **Limit** | 325 s: 203 G steps of 205 ns. The job took 3.0 times that | 297 s: 201 G steps of 189 ns. The job took 2.8 times that |
+| Ticks/s with 300,000 agents left: baseline, variant | 235, 291 | 243, 315; 300 are required |
+| `compare` | 34 s | 27 s; 10 are required |
+| Reads: typical, slowest 1%, slowest | 0.09, 0.19, 2.0 s. Of 1,633, 12 were refused during the partition | 0.08, 0.16, 2.1 s. None of 1,435 was refused |
+| Statuses: typical, slowest 1% | 0.07, 0.14 s | 0.07, 0.11 s |
+
+No repeated read differed, and no confirmed tick count fell. The 950 s are an estimate, from the second job's rate at the same agent counts. The second job's variant is 8% shorter, which explains about 35 s of the difference,
+and another seed would miss the required time. ea1c0f74 took 2,060 s with faults like the first job's.
+
+### Where the second job's time goes
+
+The nodes of a run move in step, so within a phase the times to half, 90% and the last machine are those of one tick, after its first node.
+
+| Phase | Seconds | Half, 90% and the last machine | Node's process | Network and kernel | Disk wait | Steal | Idle | What a node waits for | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Compile, submit, first tick | 0 to 14 | First tick at 12.7, 12.7 and 15.4 s | 10% | 4% | 0% | 1% | 84% | The client's compilation, for 11 s | One machine began 2.7 s late; the cause was not traced |
+| Over 400,000 agents in each run | 14 to 505 | 60, 105 and 112 ms | 65% | 8% | 0% | 1% | 24% | Peers, for 22% of the time | Work at that moment: 94% of the critical path is tasks and their queue. Its nodes have the mean load, and no node is over 34% of it |
+| Both runs in the parks' queues | 505 to 720 | 9, 18 and 20 ms | 44% | 11% | 1% | 2% | 43% | Peers, 37% | Tasks and their queue 64%, preemption 18%, messages 18% |
+| The variant alone | 720 to 811 | 6, 9 and 12 ms. The machines' last work ends at 760, 807 and 810 s | 20% | 8% | 1% | 1% | 70% | Peers, 24%; half of the machines own nothing | The ticks are sequential: 50,000 of them, at 390 to 900 per second |
+| `compare` | 811 to 839 | | 2% | 4% | 2% | 1% | 91% | Requests | The client's 8 cores for 12 s, and then the leader's event loop |
+
+### Late faults
+
+| Fault | ea1c0f74 | First job | Second job |
+| --- | --- | --- | --- |
+| A machine destroyed: the longest commit gap | Under 1 s | Under 0.7 s | Under 0.7 s |
+| The leader's power cut, beyond tick 63,000: the gaps of both runs; 3 s are required | 4.1 and 23 s | 2.4 and **5.3 s** | 1.1 and 1.5 s, after [a fix](bugs/second-run-waits-for-its-history.md) |
+| A third of the nodes cut off, beyond tick 61,000; 30 s are required | 191 and 212 s | 7.3 s, with 959 ticks recomputed and no election. [Refills then slowed the run](bugs/refills-outlast-the-loss.md) | |
+| SIGTERM to 7 nodes | All exited after 14 s | No recovery. Two exited after 21 and 24 s, and five after 42 s, because they awaited the first two's return | |
+
+The interchange of 5 M (seed 4128) then committed 30 ticks/s on the first job's 62 machines, and 22.6 in its worst 100 ticks, with the reference's digests.
+
+**The last agents** of the second baseline walk at 0.6 m/s, and the very last one came 4 km to its park without turning back. **The densest cell** of the first job had 10.6 persons/m²:
+[people who make way for a car](bugs/yielding-packs-against-wall.md), against a wall.
+
+### `compare`
+
+On the client's 8 cores, for two copies of the first baseline in directories, with byte-identical pages: 23.2 s and 110 CPU s before, 15.2 s and 77 CPU s after. The changes were timed only together;
+the shares are of each build's profile, and the first profile is of a comparison through the cluster.
+
+| Change | Share before | After |
+| --- | --- | --- |
+| The floor's edges are sorted along a Hilbert curve before their tree is built | 21% | 6% |
+| A row's cells are one array, which is extended once per batch | 17% | 18% of the smaller total |
+| Runs of columns are sorted instead of cells | 11% | 12% of it |
+| Hot spots and maps visit only their rows | 7 s on one core | About 2 s |
+| The next batch of samples is read while one is reduced | 5 of 8 cores busy | 7.8 |
+
+**Wrong guess: that the client was the only limit.** Through the cluster it fell only from 34 to 27 s. In its second half the leader's event loop is 90% busy: each of 1,470 samples is a request to about 45 nodes, and a lookup for each region, the empty ones too.
+
+### What stands in the way
+
+- **At the peak, noise.** Tasks take 63% of the cores, and the tunnels and the kernel 8%. With every idle moment used, the first 505 s would still take 390. The slowest node changes with every few rounds, and more slack [costs a deeper halo](pipeline.md).
+- **In the queues, the depth of the halo.** The variant made 290 ticks/s on 40 owners while the baseline made 255 on 11, with two thirds of the agents. On forks at tick 80,000, rounds of 2 ticks gave 254 ticks/s on 60 owners,
+  rounds of 10 gave 168 on 18, and the planner's own choice 164 and 256. Those ran for only 1,100 to 1,900 ticks, including their first maps. So the queues' 306 s hold a sixth of the steps, and no further machine shortens them.
+- **Twice the limit is therefore out of reach while both runs keep pace:** 390 s for the peak and 306 for the queues are 2.3 times the limit already. It needs fewer ticks or a shorter reach in calm queues, which are changes of the rules.
+- **`compare`** needs one request per node for many samples, or a reduction on the nodes. Neither is built.
+- **Not changed:** smaller or larger batches in the tail ([2% in an earlier test](pipeline.md)); giving the variant more nodes early, which gains up to 85 s if it is the longer run and loses as much otherwise.
