@@ -40,6 +40,7 @@ DrainTracker::DrainTracker(Environment& environment, const Membership& membershi
       departure_check_time_(environment.get_time() + timing::kDepartureTime) {}
 
 void DrainTracker::update_drains() {
+  update_durable_drains();
   const std::vector<NodeId> listed_nodes = run_table_.list_draining_nodes();
   std::set<NodeId> draining_nodes(listed_nodes.begin(), listed_nodes.end());
   std::set<NodeId> needed_nodes;
@@ -72,6 +73,19 @@ void DrainTracker::update_drains() {
     spdlog::info("the ID of node {} has expired: it is down, and no record depends on it", node);
     run_table_.expire_node(node);
   }
+}
+
+void DrainTracker::update_durable_drains() {
+  std::set<NodeId> nodes = run_table_.list_finished_drains();
+  if (nodes == durable_drains_) return;
+  const wire::DrainList stored = run_table_.get_stored_drain_list();
+  const bool is_on_nodes = sweeper_.is_drain_list_spread() && !sweeper_.are_changes_unwritten();
+  std::erase_if(nodes, [&](NodeId node) {
+    return (!is_on_nodes && !durable_drains_.contains(node)) ||
+           std::ranges::count(stored.nodes(), node) == 0 ||
+           std::ranges::count(stored.unfinished_drains(), node) > 0;
+  });
+  durable_drains_ = std::move(nodes);
 }
 
 std::set<NodeId> DrainTracker::list_departed_nodes() const {
@@ -133,12 +147,8 @@ std::vector<NodeId> DrainTracker::list_dispensable_nodes(const std::set<NodeId>&
 }
 
 std::vector<NodeId> DrainTracker::list_drained_nodes() const {
-  const wire::DrainList stored = run_table_.get_stored_drain_list();
-  std::set<NodeId> nodes = run_table_.list_released_nodes();
-  std::erase_if(nodes, [&](NodeId node) {
-    return !draining_nodes_.contains(node) || std::ranges::count(stored.nodes(), node) == 0 ||
-           std::ranges::count(stored.unfinished_drains(), node) > 0;
-  });
+  std::set<NodeId> nodes = run_table_.list_finished_drains();
+  std::erase_if(nodes, [this](NodeId node) { return !durable_drains_.contains(node); });
   // Either all ticks were known at the end of these drains, or the operator has declared the disks lost.
   return list_dispensable_nodes(nodes, false);
 }

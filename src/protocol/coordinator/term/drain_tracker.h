@@ -17,8 +17,8 @@ class DrainTracker {
   /// Call it periodically, and after the archives have handled a change of the membership.
   void update_drains();
 
-  /// The nodes that may be stopped, reachable or not, in ascending order. Their drains are stored as
-  /// finished.
+  /// The nodes that may be stopped, reachable or not, in ascending order. The metadata store and the nodes
+  /// have stored their drains as finished.
   std::vector<NodeId> list_drained_nodes() const;
 
  private:
@@ -26,6 +26,7 @@ class DrainTracker {
   std::set<NodeId> list_departed_nodes() const;
   /// Whether the hosts of the other nodes are too few, so that draining nodes receive new records.
   bool are_draining_nodes_in_use() const;
+  void update_durable_drains();
   void update_audit(RunArchive& archive);
   /// Those of `nodes` whose records have two copies on other nodes. `may_lack_ticks` is as in NodeEvidence.
   std::vector<NodeId> list_dispensable_nodes(const std::set<NodeId>& nodes, bool may_lack_ticks) const;
@@ -39,6 +40,8 @@ class DrainTracker {
   /// The first check is late, because a node that this leader has never heard from may have just stopped.
   Time departure_check_time_;
   std::set<NodeId> draining_nodes_;
+  /// The finished drains that stay finished after a loss of the metadata store.
+  std::set<NodeId> durable_drains_;
   /// The draining nodes on which an uncommitted tick depends.
   std::set<NodeId> needed_nodes_;
   std::set<NodeId> departed_nodes_;
