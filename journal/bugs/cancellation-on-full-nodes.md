@@ -5,5 +5,5 @@
 - **Cause:** A node keeps lifecycles in memory if it cannot write them, and answered the sweep as if it had written them. The same held for drains.
 - **Fix:** Nodes report unwritten changes. If that leaves fewer than two hosts, a cancellation or a drain takes effect but gets 503. The leader asks such nodes again every second.
 - **Cost:** One field in `RunInventory` and in `SweepResponse`. On such disks, these commands exit with 3 until space is freed.
-- **Unchanged:** A deletion is acknowledged, because it is the way to free space; the nodes then write its tombstone.
+- **Failed first:** Deletions were [exempt](deletion-on-full-nodes.md).
 - **Test:** `FullDisksTest.ChangesAreAcknowledgedOnlyWhenTwoHostsHaveWrittenThem`.

@@ -59,6 +59,28 @@ SIMULATION_TEST(FullDisksTest, ChangesAreAcknowledgedOnlyWhenTwoHostsHaveWritten
   EXPECT_EQ(cluster.find_run_status(TestCluster::kRun).value().state, RunState::kCancelled);
 }
 
+SIMULATION_TEST(FullDisksTest, ADeletionIsAcknowledgedOnlyWhenTwoHostsHaveWrittenItsTombstone) {
+  TestCluster cluster({3, 3, 1});
+  cluster.start_run();
+  cluster.finish_run();
+  cluster.forget_run(TestCluster::kRun);
+  const auto request_deletion = [&] {
+    const auto result = std::make_shared<std::exception_ptr>();
+    cluster.find_leader()->get_coordinator().delete_run(
+        TestCluster::kRun, [result](const std::exception_ptr& error) { *result = error; });
+    cluster.run_for(10s);
+    if (*result) std::rethrow_exception(*result);
+  };
+  for (Server& node : cluster.get_nodes()) node.disk.is_full = true;
+  cluster.run_for(5s);
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_THROW(request_deletion(), UnavailableError) << attempt;
+  for (const size_t index : {0, 1}) cluster.get_nodes()[index].disk.is_full = false;
+  cluster.run_for(5s);
+  EXPECT_THROW(request_deletion(), InputError);
+  lose_metadata_store(cluster);
+  EXPECT_THROW(open_run(cluster, TestCluster::kRun), InputError);
+}
+
 SIMULATION_TEST(KnownIssueTest, ANewLeaderServesARunningRunFromFullDisks) {
   TestCluster cluster({3, 3, 1});
   replace_leader_on_full_disks(cluster);

@@ -171,6 +171,9 @@ class CoordinatorMachine final : public Coordinator {
   void delete_run(RunId run, Callback<> callback) override {
     serve_call(std::move(callback), kCallTimeout, [&](const auto& answer) {
       const RunSweeper& sweeper = term_->queue.get_sweeper();
+      // A client takes the refusal of a repeated deletion for its success.
+      if (sweeper.get_lifecycle(run).is_deleted() && sweeper.are_changes_unwritten())
+        return require_node_writes(answer)(nullptr);
       // A run that no recovery can list would otherwise keep its records and its references for good.
       const bool is_unrecoverable = run_table_.find_entry(run) == nullptr &&
                                     sweeper.get_unlisted_runs().contains(run) && !sweeper.is_pending() &&
@@ -182,7 +185,11 @@ class CoordinatorMachine final : public Coordinator {
       // After the last refusal, because an empty entry is valid only as a deleted one.
       if (is_unrecoverable) run_table_.add_empty_entry(run);
       run_table_.delete_run(run);
-      store_edits_on_nodes([this, run] { return term_->queue.get_sweeper().is_spread(run); }, answer);
+      // Full nodes can write the tombstone once they have removed the run's files.
+      const auto is_on_nodes = [&sweeper, run] {
+        return sweeper.is_spread(run) && !sweeper.are_changes_unwritten();
+      };
+      store_edits_on_nodes(is_on_nodes, require_node_writes(answer));
     });
   }
 
@@ -403,8 +410,7 @@ class CoordinatorMachine final : public Coordinator {
                          require_node_writes(answer));
   }
 
-  /// Refuses to acknowledge an edit that the nodes have only in memory. A deletion needs no such check,
-  /// because it frees the space for its tombstone.
+  /// Refuses to acknowledge an edit that the nodes have only in memory.
   Callback<> require_node_writes(const Callback<>& answer) {
     return [this, answer](const std::exception_ptr& error) {
       if (error || !term_->queue.get_sweeper().are_changes_unwritten()) return answer(error);

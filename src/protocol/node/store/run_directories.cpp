@@ -102,6 +102,8 @@ wire::SweepResponse RunDirectories::sweep_runs(const wire::SweepRequest& request
   may_remove_records_ = request.may_remove_records();
   thinned_tick_counts_ = {request.thinned_tick_counts().begin(), request.thinned_tick_counts().end()};
   remove_files(spdlog::level::warn);
+  // The removal may have freed the space that the first attempt lacked.
+  if (file.has_unwritten_changes()) write_lifecycles();
   wire::SweepResponse response;
   response.set_has_unwritten_changes(file.has_unwritten_changes());
   for (const auto& [run, removal] :
