@@ -142,3 +142,21 @@ def test_a_recovery_whose_other_members_did_not_start_imports_again(disk: Path) 
         remove_manifests(disk / "cluster")
         run_throng("cluster", "recover", "--dir", disk / "cluster")
         check_definitions(disk / "cluster", disk / "expected")
+
+
+def test_a_recovery_imports_members_that_a_failed_start_has_described(tmp_path: Path) -> None:
+    with extract_release(FIRST_RELEASE, tmp_path):
+        directory = tmp_path / "cluster"
+        # A node exits if its data directory is a file, which ends the start.
+        (directory / "nodes/3").touch()
+        assert call_throng("cluster", "up", "--dir", directory, "--nodes", 4).returncode != 0
+        (directory / "nodes/3").unlink()
+        remove_manifests(directory)
+        # The state after a brief quorum.
+        descriptor = {"peer_url": "unix://peer:0", "peer_urls": [], "store_id": "1", "creation_time_ns": 0}
+        (directory / "etcd/0/member/throng.json").write_text(json.dumps(descriptor))
+        for member in (1, 2):
+            shutil.rmtree(directory / f"etcd/{member}")
+        run_throng("cluster", "recover", "--dir", directory)
+        check_definitions(directory, tmp_path / "expected")
+        assert not list(directory.glob("etcd/*/member/import-pending"))

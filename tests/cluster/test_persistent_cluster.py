@@ -184,13 +184,22 @@ def test_added_nodes_take_load_without_a_rollback(tmp_path):
     assert run_throng("digest", tmp_path / "reference") == digests
 
 
-def test_a_node_that_is_added_under_a_drained_id_is_live(tmp_path):
+@pytest.mark.parametrize("has_failed_start", [False, True])
+def test_a_node_that_is_added_under_a_drained_id_is_live(tmp_path, has_failed_start):
     directory = tmp_path / "cluster"
     with start_cluster(directory, "--nodes", 4, "--threads", 1):
         for node in (0, 3):
             run_throng("cluster", "drain", "--dir", directory, "--node", node)
     shutil.rmtree(directory / "nodes/3")
     with start_cluster(directory, "--nodes", 3) as cluster:
-        run_throng("cluster", "add", "--dir", directory, "--nodes", 1)
+        if has_failed_start:
+            # The node exits, because its data directory is a file.
+            (directory / "nodes/3").touch()
+            assert call_throng("cluster", "add", "--dir", directory, "--nodes", 1).returncode != 0
+            assert json.loads((directory / "cluster.json").read_text())["node_count"] == 4
+            (directory / "nodes/3").unlink()
+            run_throng("cluster", "up", "--dir", directory)
+        else:
+            run_throng("cluster", "add", "--dir", directory, "--nodes", 1)
         wait_until(lambda: cluster.get_status().get("drained_nodes") == [0])
         wait_until(lambda: [node["state"] for node in cluster.get_status().get("nodes", [])][3:] == ["live"])

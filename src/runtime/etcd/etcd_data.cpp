@@ -19,7 +19,8 @@ namespace fs = std::filesystem;
 
 /// What etcd and any release of Throng write in the directory `member`. A directory of credentials has that
 /// name too.
-constexpr std::array kMemberEntries = {"snap", "wal", "wal.tmp", "rejected", "superseded", "throng.json"};
+constexpr std::array kMemberEntries = {"snap",       "wal",         "wal.tmp",       "rejected",
+                                       "superseded", "throng.json", "import-pending"};
 
 fs::path get_descriptor_path(const fs::path& data_directory) {
   return data_directory / "member" / "throng.json";
@@ -27,6 +28,10 @@ fs::path get_descriptor_path(const fs::path& data_directory) {
 
 fs::path get_rejection_path(const fs::path& data_directory) {
   return data_directory / "member" / "rejected";
+}
+
+fs::path get_import_marker_path(const fs::path& data_directory) {
+  return data_directory / "member" / "import-pending";
 }
 
 fs::path get_join_path(const fs::path& data_directory) {
@@ -161,6 +166,16 @@ void mark_etcd_data_rejected(const fs::path& data_directory) {
 
 bool is_etcd_data_marked_rejected(const fs::path& data_directory) {
   return fs::exists(get_rejection_path(data_directory));
+}
+
+void set_etcd_import_pending(const fs::path& data_directory, bool is_pending) {
+  if (!is_pending) return void(fs::remove(get_import_marker_path(data_directory)));
+  // A failure is ignored, because a member must start on a full disk too.
+  const std::ofstream file(get_import_marker_path(data_directory));
+}
+
+bool is_etcd_import_pending(const fs::path& data_directory) {
+  return fs::exists(get_import_marker_path(data_directory));
 }
 
 void set_etcd_join_pending(const fs::path& data_directory, bool is_pending) {

@@ -63,6 +63,11 @@ inline std::filesystem::path get_etcd_import_path(const std::filesystem::path& d
   return data_directory / "throng-import.json";
 }
 
+/// Records whether the member's data is of an earlier release and its local cluster has not started since. A
+/// recovery imports such data even if it has a descriptor.
+void set_etcd_import_pending(const std::filesystem::path& data_directory, bool is_pending);
+bool is_etcd_import_pending(const std::filesystem::path& data_directory);
+
 /// Removes etcd's files, without touching `member.replaced`.
 void remove_etcd_data(const std::filesystem::path& data_directory);
 

@@ -85,7 +85,8 @@ void recover_etcd_member(const EtcdMemberConfig& config) {
   check_etcd_options(config);
   const std::optional<EtcdDescriptor> descriptor = read_etcd_descriptor(config.data_directory);
   check_no_member_runs(config, descriptor);
-  if (has_etcd_data(config.data_directory) && !descriptor) save_earlier_release_values(config);
+  if (has_etcd_data(config.data_directory) && (!descriptor || is_etcd_import_pending(config.data_directory)))
+    save_earlier_release_values(config);
   EtcdValues values = read_saved_values(get_etcd_import_path(config.data_directory));
   archive_etcd_data(config.data_directory);
   const InitialCluster cluster = make_sole_member_cluster(config);
