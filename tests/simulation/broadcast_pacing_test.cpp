@@ -87,6 +87,70 @@ SIMULATION_TEST(BroadcastPacingTest, NoEventMakesTheLeaderCallAllNodesForAllRuns
   EXPECT_LT(cluster.count_peak_requests(), kMaxPeakCount) << "after a departure";
 }
 
+/// Has a finished run, then many queued or finished ones, and a node that restarts periodically.
+class QueuedRunCluster : public TestCluster {
+ public:
+  QueuedRunCluster(bool has_finished_runs, Duration restart_period)
+      : TestCluster({.node_count = 4, .host_count = 4, .coordinator_count = 1, .scrub_interval = 24h}),
+        restart_period_(restart_period) {
+    options = {.split_threshold = 1000};
+    submit_and_wait(*this, reference, kRun);
+    run_until_finished(kRun);
+    get_system().timing.compute = 1ms;
+    if (!has_finished_runs) options.ticks_per_second = 0.01;
+    for (RunId run = kRun + 1; run <= 2 * kRunCount; ++run) {
+      submit_and_wait(*this, has_finished_runs ? *short_run_ : reference, run);
+      if (has_finished_runs) run_until_finished(run);
+      forget_run(run);
+    }
+    while (get_nodes().size() < kNodeCount) add_node(fmt::format("host-{}", get_nodes().size()));
+    run_for(10s);
+    restart_node();
+    run_for(4s);
+  }
+
+  Server& find_holder() { return get_nodes()[list_holders(kRun).front()]; }
+
+  bool hand_over_run() {
+    Server& holder = find_holder();
+    give_notice(holder, 10s);
+    run_until("the node exits", [&] { return !holder.process; });
+    return holder.has_exited_as_dispensable;
+  }
+
+ private:
+  void restart_node() {
+    stop_server(get_nodes().back());
+    start_server(get_nodes().back());
+    get_system().events.schedule_event(restart_period_, [this] { restart_node(); });
+  }
+
+  const Duration restart_period_;
+  const std::shared_ptr<const ReferenceRun> short_run_ = make_square_run(1, 3, 20'000);
+};
+
+SIMULATION_TEST(BroadcastPacingTest, QueuedRunsDoNotStarveTheRepairOfAFinishedRun) {
+  QueuedRunCluster cluster(false, 40ms);
+  Server& holder = cluster.find_holder();
+  cluster.stop_server(holder);
+  holder.disk.files.clear();
+  cluster.run_for(6s);
+  cluster.check_disks(TestCluster::kRun, 2);
+}
+
+SIMULATION_TEST(BroadcastPacingTest, QueuedRunsDoNotKeepALeavingNodeWhileAnotherRestarts) {
+  QueuedRunCluster cluster(false, 700ms);
+  ASSERT_TRUE(cluster.hand_over_run());
+  cluster.check_disks(TestCluster::kRun, 2);
+}
+
+// L6.
+SIMULATION_TEST(KnownIssueTest, ManyRunsWithTicksDoNotKeepALeavingNodeWhileAnotherRestarts) {
+  QueuedRunCluster cluster(true, 700ms);
+  const bool is_handed_over = cluster.hand_over_run();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_handed_over), "is_handed_over");
+}
+
 // L6.
 SIMULATION_TEST(KnownIssueTest, OneSweepDoesNotSendAllLifecyclesToAllNewNodes) {
   ManyRunCluster cluster;

@@ -88,6 +88,13 @@ void Repairer::start_round_if_due() {
   if (*round_time_ > scheduler_.get_time()) {
     return scheduler_.start_timer(*round_time_ - scheduler_.get_time(), [this] { start_round_if_due(); });
   }
+  // The result does not depend on the nodes, so a queued run takes no calls from those that have records.
+  if (committer_.get_durable_tick_count() == 0 && committer_.count_pending_ticks() == 0) {
+    round_time_.reset();
+    audit_.is_complete = true;
+    ++audit_number_;
+    return;
+  }
   awaits_admission_ = true;
   admit_broadcast_(scheduler_.guard_callback([this] { start_admitted_round(); }));
 }

@@ -34,16 +34,21 @@ void BroadcastPacer::start_timer() {
   scheduler_.start_timer(kPacingInterval, [this] { run_queued_tasks(); });
 }
 
+void BroadcastPacer::run_next_task() {
+  if (queues_[0].empty() || queues_[1].empty()) cost_difference_ = 0;
+  const bool is_high = !queues_[0].empty() && cost_difference_ <= 0;
+  auto& queue = queues_[is_high ? 0 : 1];
+  const std::function<void()> task = std::move(queue.front());
+  queue.pop_front();
+  const uint64_t previous_cost = interval_cost_;
+  run_task(task);
+  cost_difference_ += (is_high ? 1 : -1) * static_cast<int64_t>(interval_cost_ - previous_cost);
+}
+
 void BroadcastPacer::run_queued_tasks() {
   start_interval();
-  for (auto& queue : queues_) {
-    while (!queue.empty() && interval_cost_ < kMaxIntervalCost) {
-      const std::function<void()> task = std::move(queue.front());
-      queue.pop_front();
-      run_task(task);
-    }
-  }
-  has_timer_ = !queues_[0].empty() || !queues_[1].empty();
+  while (has_queued_tasks() && interval_cost_ < kMaxIntervalCost) run_next_task();
+  has_timer_ = has_queued_tasks();
   if (has_timer_) start_timer();
 }
 

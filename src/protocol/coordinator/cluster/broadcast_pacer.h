@@ -11,7 +11,7 @@ namespace throng {
 /// event that concerns every listed run would delay the pings and the commits by runs x nodes.
 class BroadcastPacer {
  public:
-  /// An urgent task starts at once. The others wait for their turn, in this order.
+  /// An urgent task starts at once. The others wait in two queues, which share the calls equally.
   enum class Priority : uint8_t { kUrgent, kHigh, kLow };
 
   /// No further task starts in an interval once its tasks have cost this many calls.
@@ -26,8 +26,10 @@ class BroadcastPacer {
  private:
   void start_interval();
   void run_task(const std::function<void()>& task);
+  void run_next_task();
   void run_queued_tasks();
   void start_timer();
+  bool has_queued_tasks() const { return !queues_[0].empty() || !queues_[1].empty(); }
 
   const Messenger& messenger_;
   const Membership& membership_;
@@ -35,6 +37,8 @@ class BroadcastPacer {
   std::array<std::deque<std::function<void()>>, 2> queues_;
   Time interval_end_time_{};
   uint64_t interval_cost_ = 0;
+  /// The cost of the kHigh tasks minus that of the kLow ones, since both queues have had tasks.
+  int64_t cost_difference_ = 0;
   /// Set while a queue has tasks.
   bool has_timer_ = false;
   Scheduler scheduler_;
