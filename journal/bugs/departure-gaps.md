@@ -27,3 +27,15 @@
   (`KnownIssueTest.AForkThatIsLoadingWhenTheDisksFillKeepsNoLeavingNode`). Departures and drains also skip a run whose spec or history failed to load; this was not tried.
 - **Tests:** `LeavingNodesCopyAgainIfTheirTargetsGetNoticeAndThenFail`, `LeavingNodesWaitForHistoryThatIsNotLoadedYet`, `test_nodes_that_all_get_sigterm_do_not_wait_for_a_target`,
   `AHostWithSpaceGetsARunningRunFromFullDisks` and `LeavingNodesStayIfAScrubFindsTheirCopiesDamaged`.
+
+## Two further cases of 4
+
+- **Found by:** the tester of the fix (a model), on real processes.
+- **How they showed:** Nodes with full disks still exited with 3 after a restart of the coordinator, and during an upload.
+- **Causes:** A new coordinator process awaits the history of each unfinished run, and an archive whose mark awaited a second host counted as loading.
+  The earlier test filled both disks at once, so that no disk had such a mark. `UploadReceiver::needs_node` held for every pending commit.
+- **Fixes:** Such an archive counts as merged if its marks are within the entry's watermark. Later marks, as after a restore of etcd, still keep the nodes, because a status would otherwise confirm too few ticks.
+  An upload's commit that awaits a second host needs no leaving node. After such a commit, the final tick is refused if a holder is leaving, because that holder may have been released without it.
+- **Cost:** That upload sends its final tick again.
+- **Failed attempt:** Refusing the final tick for every leaving holder made uploads repeat it without need.
+- **Tests:** `AMarkThatAwaitsASecondHostKeepsNoNodeAfterARestartOfTheLeader` and `ACommitThatAwaitsASecondHostKeepsNoLeavingNode`.

@@ -161,6 +161,29 @@ SIMULATION_TEST(NoticeTest, AHostWithSpaceGetsARunningRunFromFullDisks) {
   }
 }
 
+/// The disk that fills last has a commit mark that the new leader cannot store on a second host.
+SIMULATION_TEST(NoticeTest, AMarkThatAwaitsASecondHostKeepsNoNodeAfterARestartOfTheLeader) {
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    TestCluster cluster({2, 2, 1}, seed);
+    cluster.start_run();
+    cluster.run_for(seed * 3ms);
+    for (Server& node : cluster.get_nodes()) {
+      node.disk.is_full = true;
+      cluster.run_for(3s);
+    }
+    cluster.stop_server(cluster.get_coordinators()[0]);
+    cluster.start_server(cluster.get_coordinators()[0]);
+    cluster.add_node("new-host");
+    cluster.run_for(10s);
+    give_notice(cluster, kFirstNodes);
+    check_handover(cluster, kFirstNodes, 1);
+    for (const NodeId node : kFirstNodes) cluster.get_nodes()[node].disk.files.clear();
+    cluster.add_node("second-new-host");
+    cluster.finish_run();
+  }
+}
+
 // departure-gaps.
 SIMULATION_TEST(KnownIssueTest, AForkThatIsLoadingWhenTheDisksFillKeepsNoLeavingNode) {
   GrownCluster cluster(0);

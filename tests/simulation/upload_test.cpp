@@ -328,6 +328,33 @@ SIMULATION_TEST(UploadTest, ANodeDoesNotExitWhileTicksOnItAreBeingCommitted) {
   check_upload_is_stored(cluster);
 }
 
+SIMULATION_TEST(UploadTest, ACommitThatAwaitsASecondHostKeepsNoLeavingNode) {
+  for (const bool is_in_last_window : {false, true}) {
+    TestCluster cluster({2, 2, 1});
+    cluster.start_run();
+    cluster.finish_run();
+    UploadClient client(cluster);
+    const std::array nodes = {&cluster.get_nodes()[0], &cluster.get_nodes()[1]};
+    client.filter_part = [&](UploadPart& part) {
+      const auto* const batch = std::get_if<HistoryBatch>(&part);
+      if (batch == nullptr || batch->final_tick.has_value() != is_in_last_window || nodes[0]->disk.is_full)
+        return true;
+      for (Server* const node : nodes) node->disk.is_full = true;
+      auto& events = cluster.get_system().events;
+      events.schedule_event(3s, [&] { cluster.add_node("new-host"); });
+      events.schedule_event(8s, [&] {
+        for (Server* const node : nodes) cluster.give_notice(*node, 20s);
+      });
+      events.schedule_event(30s, [&] { cluster.add_node("second-new-host"); });
+      return true;
+    };
+    client.upload_run();
+    for (Server* const node : nodes) EXPECT_TRUE(node->has_exited_as_dispensable);
+    cluster.run_until_replicated();
+    check_upload_is_stored(cluster);
+  }
+}
+
 SIMULATION_TEST(UploadTest, TicksThatLoseBothHoldersDuringTheUploadAreSentAgain) {
   for (const bool is_in_last_window : {true, false}) {
     TestCluster cluster({6, 6, 1});

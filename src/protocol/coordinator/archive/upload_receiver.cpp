@@ -75,6 +75,15 @@ const std::array<PlannerNode, 2>& UploadReceiver::get_holders(NodeId owner) {
   return holders;
 }
 
+bool UploadReceiver::needs_node(NodeId node) const {
+  return is_committing_ && sessions_.contains(node) &&
+         !(committer_.awaits_second_host() && may_be_released(node));
+}
+
+bool UploadReceiver::may_be_released(NodeId node) const {
+  return has_awaited_second_host_ && node_client_.get_membership().find_member(node)->is_leaving;
+}
+
 void UploadReceiver::check_holders() const {
   const Membership& membership = node_client_.get_membership();
   const std::vector<PlannerNode> nodes = list_upload_nodes(membership);
@@ -183,11 +192,11 @@ void UploadReceiver::commit_final_tick(HistoryBatch batch, const Callback<>& cal
       run_step([&] {
         if (is_cancelled_()) throw UnavailableError("the run has been cancelled");
         if (lost_tick != kNoTick) throw UnavailableError("tick {} has no reachable copy", lost_tick);
-        // The audit has omitted the final tick. A holder that has begun to leave waits for the commit.
+        // The audit has omitted the final tick. A leaving holder waits for its commit, unless it is released.
         for (const auto& [id, session] : sessions_) {
           const Member* const member = node_client_.get_membership().find_member(id);
-          if (!member->is_reachable || member->session != session)
-            throw UnavailableError("node {} has failed", id);
+          if (!member->is_reachable || member->session != session || may_be_released(id))
+            throw UnavailableError("node {} has failed or is leaving", id);
         }
       });
     } catch (const UnavailableError&) {
@@ -201,6 +210,7 @@ void UploadReceiver::commit_final_tick(HistoryBatch batch, const Callback<>& cal
 
 void UploadReceiver::await_commit(const std::function<void()>& callback) {
   if (!committer_.describe_wait()) return callback();
+  has_awaited_second_host_ |= committer_.awaits_second_host();
   scheduler_.start_timer(kUploadCommitPollInterval, [this, callback] { await_commit(callback); });
 }
 

@@ -31,13 +31,16 @@ class UploadReceiver {
   void commit_batch(HistoryBatch batch, const Callback<>& callback);
   bool is_committing() const { return is_committing_; }
   /// Whether ticks that are being committed depend on `node`. Later ones are refused if it is draining.
-  bool needs_node(NodeId node) const { return is_committing_ && sessions_.contains(node); }
+  /// A commit that awaits a second host needs no leaving node, because that node's audits cover its ticks.
+  bool needs_node(NodeId node) const;
 
  private:
   /// The two nodes that store the regions of `owner`, which is a node of the cluster that computed the run.
   const std::array<PlannerNode, 2>& get_holders(NodeId owner);
   /// Throws UnavailableError unless the holders may still receive records, and their pairs are separated.
   void check_holders() const;
+  /// Whether needs_node may have let `node` exit during a commit of this generation.
+  bool may_be_released(NodeId node) const;
   /// Calls `step` unless the generation has failed, and fails it if that throws.
   void run_step(const std::function<void()>& step);
   /// Passes the ticks of `batch`, and their layouts, to the committer.
@@ -60,6 +63,7 @@ class UploadReceiver {
   /// The Member::session of each holder, from before it received a record.
   std::map<NodeId, uint64_t> sessions_;
   bool is_committing_ = false;
+  bool has_awaited_second_host_ = false;
   FrameAudit audit_;
   size_t pending_store_count_ = 0;
   /// Why the generation has failed, or empty.

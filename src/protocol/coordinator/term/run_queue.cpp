@@ -313,8 +313,13 @@ bool RunQueue::has_merged_reachable_nodes() const {
     RunArchive& archive = *entry.second;
     // A run may have been cancelled before the nodes with its history answered.
     if (get_run_state(archive.get_entry()) == RunState::kFinished) return false;
-    return archive.is_loaded() ? archive.is_searching_for_batches() || archive.may_lack_marks()
-                               : archive.is_loading();
+    // Marks beyond the watermark reach the entry only when loading ends.
+    const bool has_known_ticks =
+        archive.is_loaded() ||
+        (archive.is_auditable() && archive.get_history().get_last_commit().value_or(CommitMark{}).tick <
+                                       archive.get_entry().watermark_tick_count());
+    return has_known_ticks ? archive.is_searching_for_batches() || archive.may_lack_marks()
+                           : archive.is_loading();
   };
   return !sweeper_.is_pending() && std::ranges::none_of(archives_, may_lack_ticks);
 }
