@@ -10,8 +10,10 @@
 - **Rejected:**
   - Computing nothing while nodes are awaited, or while a majority of the hosts is. A run must continue with two hosts, also after a power loss from which the others never return.
   - Cutting the run back to the cancellation's count when that arrives. Clients may have read or forked the later ticks, which are committed.
-- **Open:** The leader's directory is lost or restored too, or that coordinator was down during the cancellation, and no running node has it. Every reachable byte then equals that of a run
-  that was never cancelled and must continue.
+- **Regression of the fix,** found by its tester (a model): a file that outlasted its cluster cancelled the next cluster's run with the same client-chosen ID. An entry's key now covers the definition and the submission time
+  (`CancellationTest.TheFileOfAnEarlierClusterCancelsNoRunWithTheSameId`).
+- **Open:** No running node has the cancellation, and the leader's file lacks it: its directory is lost or restored too, or it was down or its disk full during the cancellation.
+  Coordinators do not exchange their files, which would narrow this.
 - **Tests:** `CancellationTest.ARunStaysCancelledWhileOnlyNodesThatMissedItFollowARestore` and `ACancellationWithoutNodesSurvivesAPowerLossAndARestore`. Expected to fail:
   `KnownIssueTest.ARunStaysCancelledAfterARestoreWithoutTheCoordinatorsFile` and `ACancellationAcknowledgedWithoutNodesSurvivesARestore`.
   The simulator's `restore_metadata` removes the file, so that the earlier tests still show that the nodes restore a cancellation.

@@ -247,12 +247,14 @@ DensityGrid get_stored_density_grid(RunReader& reader) {
 }
 
 bool has_stored_state(RunReader& reader, Tick tick) {
+  bool has_layout = true;
   try {
     reader.get_layout(tick);
-    return reader.get_progress().get_retention().has_state(tick);
   } catch (const InputError&) {
-    return false;
+    has_layout = false;
   }
+  // This throws if the cause of that error was the run's deletion.
+  return reader.get_progress().get_retention().has_state(tick) && has_layout;
 }
 
 void visit_summaries(RunReader& reader, Tick tick_count, const std::function<void(const TickSummary&)>& visit,

@@ -128,6 +128,24 @@ SIMULATION_TEST(CancellationTest, ACancellationWithoutNodesSurvivesAPowerLossAnd
   EXPECT_EQ(cluster.restore_backup(cluster.get_coordinators()[0]).state, RunState::kCancelled);
 }
 
+SIMULATION_TEST(CancellationTest, TheFileOfAnEarlierClusterCancelsNoRunWithTheSameId) {
+  Bytes file;
+  {
+    BackupCluster earlier_cluster(1, 0);
+    request_cancellation(earlier_cluster, kRun);
+    earlier_cluster.run_for(2s);
+    file = earlier_cluster.get_coordinators()[0].disk.read_file("/coordinator/cancellations");
+  }
+  TestCluster cluster({3, 3, 1});
+  Server& coordinator = cluster.get_coordinators()[0];
+  cluster.run_for(1min);
+  cluster.stop_server(coordinator);
+  coordinator.disk.replace_file("/coordinator/cancellations", file);
+  cluster.start_server(coordinator);
+  cluster.start_run();
+  EXPECT_EQ(cluster.finish_run().state, RunState::kFinished);
+}
+
 SIMULATION_TEST(KnownIssueTest, ARunStaysCancelledAfterARestoreWithoutTheCoordinatorsFile) {
   BackupCluster cluster(1, 2);
   request_cancellation(cluster, kRun);

@@ -42,6 +42,12 @@ nlohmann::ordered_json compare_runs(RunReader& run_a, RunReader& run_b) {
   return compare_reports(build_json(run_a), build_json(run_b), find_first_different_tick(run_a, run_b));
 }
 
+TEST(RunReader, ADeletedRunIsNotTakenForOneWithoutStates) {
+  const auto deleted_run =
+      make_run_reader({}, {}, [](const auto&) { throw InputError("the cluster has no run"); }, nullptr);
+  EXPECT_THROW(has_stored_state(*deleted_run, 0), InputError);
+}
+
 TEST(EvacuationReport, GivesTimesPerRunExitAndGroup) {
   const auto report = build_json(*make_reader({5, 12, 12, 31}, 0));
   EXPECT_EQ(report["ticks"], 31);

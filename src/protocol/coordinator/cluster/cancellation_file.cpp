@@ -11,6 +11,12 @@ constexpr Duration kCancellationRetryInterval = std::chrono::seconds(5);
 /// is not removed as soon as its run is unlisted.
 constexpr size_t kMaxCancellationCount = 2000;
 
+/// The directory can outlast its cluster, and a client of the next one can choose the same run ID.
+uint64_t compute_cancellation_key(const wire::RunEntry& entry, int64_t submit_unix_time_us) {
+  return mix_bits(mix_bits(mix_bits(get_run_id(entry)) ^ entry.definition_checksum()) ^
+                  static_cast<uint64_t>(submit_unix_time_us));
+}
+
 }  // namespace
 
 CancellationFile::CancellationFile(Environment& environment, const CoordinatorConfig& config)
@@ -28,10 +34,12 @@ void CancellationFile::add_cancellations(const RunTable::Entries& stored_entries
   if (is_transient_) return;
   bool is_changed = false;
   for (const wire::RunEntry& entry : stored_entries) {
+    const int64_t submit_unix_time_us = entry.spec_summary().submit_unix_time_us();
     if (get_run_state(entry) != RunState::kCancelled || entry.is_deleted() || is_inferred(entry) ||
-        find_tick_count(get_run_id(entry)) >= entry.marked_tick_count())
+        find_tick_count(entry, submit_unix_time_us) >= entry.marked_tick_count())
       continue;
-    (*contents_.mutable_lifecycles())[get_run_id(entry)].set_cancelled_tick_count(entry.marked_tick_count());
+    (*contents_.mutable_lifecycles())[compute_cancellation_key(entry, submit_unix_time_us)]
+        .set_cancelled_tick_count(entry.marked_tick_count());
     is_changed = true;
   }
   if (!is_changed) return;
@@ -40,17 +48,19 @@ void CancellationFile::add_cancellations(const RunTable::Entries& stored_entries
   write_file();
 }
 
-std::optional<Tick> CancellationFile::find_tick_count(RunId run) const {
-  const auto entry = contents_.lifecycles().find(run);
-  if (entry == contents_.lifecycles().end()) return std::nullopt;
-  return entry->second.cancelled_tick_count();
+std::optional<Tick> CancellationFile::find_tick_count(const wire::RunEntry& entry,
+                                                      int64_t submit_unix_time_us) const {
+  const auto found = contents_.lifecycles().find(compute_cancellation_key(entry, submit_unix_time_us));
+  if (found == contents_.lifecycles().end()) return std::nullopt;
+  return found->second.cancelled_tick_count();
 }
 
 void CancellationFile::remove_unlisted_runs(const RunTable::Entries& stored_entries) {
   wire::StoredLifecycles listed;
   for (const wire::RunEntry& entry : stored_entries) {
-    if (const RunId run = get_run_id(entry); contents_.lifecycles().contains(run))
-      (*listed.mutable_lifecycles())[run] = contents_.lifecycles().at(run);
+    const uint64_t key = compute_cancellation_key(entry, entry.spec_summary().submit_unix_time_us());
+    if (contents_.lifecycles().contains(key))
+      (*listed.mutable_lifecycles())[key] = contents_.lifecycles().at(key);
   }
   contents_ = std::move(listed);
 }

@@ -13,8 +13,8 @@ class CancellationFile {
 
   /// Adds the cancelled runs of `stored_entries`, which the metadata store has held.
   void add_cancellations(const RunTable::Entries& stored_entries);
-  /// The marked tick count of `run`, if it is cancelled.
-  std::optional<Tick> find_tick_count(RunId run) const;
+  /// The marked tick count of the run of `entry` that was submitted at that time, if it is cancelled.
+  std::optional<Tick> find_tick_count(const wire::RunEntry& entry, int64_t submit_unix_time_us) const;
   /// False once the file is current, and until the retry of a write that has failed.
   bool is_writing() const { return is_writing_; }
 

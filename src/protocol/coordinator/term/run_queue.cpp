@@ -123,11 +123,13 @@ void RunQueue::reload_run(RunId run) {
 
 bool RunQueue::restore_cancellation(const wire::RunEntry& entry) {
   const RunId run = get_run_id(entry);
-  std::optional<Tick> cancelled_count = cancellations_.find_tick_count(run);
+  std::optional<Tick> cancelled_count;
   // The run of a run directory resumes after a cancellation.
-  if (cancelled_count && (!archives_.contains(run) || !archives_.at(run)->get_source().has_spec() ||
-                          archives_.at(run)->get_spec().has_run_directory()))
-    cancelled_count.reset();
+  if (const auto archive = archives_.find(run); archive != archives_.end() &&
+                                                archive->second->get_source().has_spec() &&
+                                                !archive->second->get_spec().has_run_directory())
+    cancelled_count =
+        cancellations_.find_tick_count(entry, archive->second->get_spec().submit_unix_time_us());
   if (const wire::RunLifecycle& lifecycle = sweeper_.get_lifecycle(run); lifecycle.has_cancelled_tick_count())
     cancelled_count = std::max(cancelled_count.value_or(0), lifecycle.cancelled_tick_count());
   if (!cancelled_count || is_inferred(entry)) return false;
