@@ -1,6 +1,7 @@
 // Queues, doors and signals at lane drops and short single tracks (F6 and F7 in journal/bugs).
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "scenario_text.h"
@@ -40,6 +41,20 @@ vehicles: [{{id: cars, count: 5, {}}}]
                                                     flow)));
   run.run_to_end();
   return run.count_unfinished();
+}
+
+/// Runs `run` to its end, and returns the longest standstill of any vehicle.
+int32_t measure_max_standing_seconds(TrafficRun& run) {
+  int32_t max_standing_seconds = 0;
+  std::map<EntityId, int32_t> standing_seconds;
+  run.run_to_end([&](const Entity& vehicle) {
+    if (!is_decision_tick(run.get_tick())) return;
+    int32_t& seconds = standing_seconds[vehicle.id];
+    seconds = run.decode_vehicle(vehicle).step_mm == 0 ? seconds + 1 : 0;
+    max_standing_seconds = std::max(max_standing_seconds, seconds);
+  });
+  EXPECT_EQ(run.count_unfinished(), 0);
+  return max_standing_seconds;
 }
 
 // The closures cause U-turns, whose conflicts are held by the queues that stand in the lane drops.
@@ -97,6 +112,39 @@ vehicles:
     run.run_to_end();
     EXPECT_EQ(run.count_unfinished(), 0) << east_signal;
   }
+}
+
+// The lane after the merge is under 75 m, so the zipper grants its turns without room.
+TEST(KnownIssueTest, BothQueuesOfAMergeAdvanceBeforeAShortGreen) {
+  TrafficRun run(format_exit_sections(300) + R"yaml(
+seed: 1
+duration: 3000
+roads:
+  - {id: west, line: [[-300, 0], [0, 0]], oneway: true}
+  - {id: side, line: [[0, -200], [0, 0]], oneway: true}
+  - {id: east, line: [[0, 0], [300, 0]], oneway: true}
+junctions: [{id: signal, at: [40, 0], control: signal, phases: [{roads: [east], duration: 10}, {duration: 30}]}]
+vehicles:
+  - {id: main, count: 60, from: [-180, 0], exits: [east-exit]}
+  - {id: joining, count: 10, from: [0, -180], exits: [east-exit], start: 60, end: 60}
+)yaml");
+  run.enable_isolation_check(41);
+  const int32_t max_standing_seconds = measure_max_standing_seconds(run);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_standing_seconds, 150), "max_standing_seconds");
+}
+
+TEST(KnownIssueTest, TheDirectionsOfABridgeAlternateAtAFixedTimeSignal) {
+  TrafficRun run(format_bridge_scenario(R"yaml(
+seed: 1
+junctions:
+  - {id: signal, at: [0, 0], control: signal, phases: [{roads: [west, bridge], duration: 10}, {duration: 30}]}
+vehicles:
+  - {id: eastbound, count: 40, from: [-150, 0], exits: [east-exit]}
+  - {id: westbound, count: 40, from: [200, 0], exits: [west-exit]}
+)yaml"));
+  run.enable_isolation_check(41);
+  const int32_t max_standing_seconds = measure_max_standing_seconds(run);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_standing_seconds, 150), "max_standing_seconds");
 }
 
 }  // namespace
