@@ -33,3 +33,13 @@ The tester of the fix (a model) found both on a bridge of 50 m, which had become
 - **Symptom.** A file with a signal at each end, which release ea1c0f74 runs, got the error "is in the same junction". One signal was refused too, since it gave the far end no green.
 - **Fix.** A bridge within 30 m of a fixed-time signal stays a street (`list_split_ways`). Its directions exclude each other at its vertices.
 - **Test.** `ShortBottlenecks.EachEndOfABridgeCanHaveAFixedTimeSignal`.
+
+### A fixed-time signal at a short bridge starved one direction
+
+A later tester of the fix (a model) found it.
+
+- **Symptom.** With 30 s of green for both directions and 30 s of red at a bridge of 50 m, cars stood for 270 s; with 10 s of green, for 615 s.
+- **Cause.** The directions conflict at equal priority, and only an overdue head ends a platoon. The timeout of 90 s counted one phase, so a shorter phase never reached it.
+- **Fix.** Among equal priorities at a fixed-time signal, the timeout counts the whole standstill (`Sequence::kOverdue`). The 270 s become 90 s.
+  Between different priorities it still counts one phase, so a yielding turn does not precede the opposite stream after a long red.
+- **Test.** `ShortBottlenecks.TheDirectionsOfABridgeAlternateAtAFixedTimeSignal`.

@@ -40,14 +40,15 @@
 
 ## Regressions of the fix (fixed)
 
-The tester of the fix (a model) found all three.
+The tester of the fix (a model) found the first three, and a later one the fourth.
 
 ### A queue at a lane drop deadlocked a junction
 
 - **Symptom.** 12 of about 6,000 random networks stalled for good, among them plain grids.
 - **Cause.** A queue with exempt grants stood in a junction, and obstructed an overdue head. The other heads yielded to that one, although the queue waited for them.
   No blocked cycle has an edge for yielding, so nobody escaped or parked.
-- **Fix.** Nobody yields to a head that a vehicle has obstructed for 10 s without moving (`has_standing_obstacle`). That vehicle holds a conflict, or is the last of the next lane and behind the head.
+- **Fix.** Nobody yields to a head that a vehicle has obstructed for 10 s without moving (`is_standing_obstacle`). That vehicle holds a conflict, or is the last of the next lane and behind the head;
+  the last section restricts the second case.
   An edge for the yielding was not added, since it would resolve the cycle only by an escape or by parking.
 - **Test.** `ShortBottlenecks.NoHeadYieldsToOneThatAStandingQueueObstructs`.
 
@@ -66,3 +67,14 @@ The tester of the fix (a model) found all three.
 - **Fix.** A protected turn of an actuated signal is requested early too, and the signal's owner evaluates its junction for such a request. The two runs take 1,977 s and 263 s.
 - **Test.** `CapacitySweep.StreetsForOneCarBetweenActuatedSignalsPassMostOfTheFlow`.
 - **Limit.** A fixed-time signal gets no early request, since a car could then pass it long after its green.
+
+### A merge starved behind a slow queue
+
+- **Symptom.** 40 m before a signal with 10 s of green, the cars of one road stood until the other road was empty: 700 s behind 100 cars, instead of 70 s.
+- **Cause.** The fix of the deadlock above. The last entry of the next lane stood behind the overdue head, so after 10 s nobody yielded to that head. The entry's followers got exempt grants,
+  and became the next obstacle.
+- **Fix.** Heads for the same lane keep yielding, since they could only queue behind the obstacle, and `find_blocking_lane` has an edge for them. Crossing heads yield neither to the obstructed head
+  nor to those that yield to it (`Head::has_standing_leader`).
+- **Test.** `ShortBottlenecks.BothQueuesOfAMergeAdvanceBeforeAShortGreen`.
+- **Open.** With exempt grants, the lanes alternate in groups of about seven cars before a very slow bottleneck. With 3 s of green in 18 s, a car stands for 250 s; in release ea1c0f74, for 50 s.
+  The total time is the same. No fix was tried. `KnownIssueTest.TheLanesOfAZipperInterleaveBeforeAVeryShortGreen` is expected to fail.

@@ -16,7 +16,7 @@ constexpr int32_t kFixedYieldTimeoutSeconds = 90;
 constexpr int32_t kRoundaboutYieldTimeoutSeconds = 12;
 /// A head waits this long for a platoon of equal priority that merges into the same lane.
 constexpr int32_t kPlatoonTimeoutSeconds = 12;
-/// Nobody yields to a head that waits for a vehicle which has stood for this long.
+/// No crossing head yields to one that waits for a vehicle which has stood for this long.
 constexpr int32_t kObstacleTimeoutSeconds = 10;
 constexpr int32_t kOverduePriority = kMaxTurnPriority + 1;
 
@@ -116,17 +116,16 @@ bool is_ahead_of_leader(const RoadNetwork& network, const LaneEntry& head, const
   return gap_mm < (turn.is_zipper != 0 ? 1 - head.vehicle->length_mm : 0);
 }
 
-/// Whether a vehicle that has stood for kObstacleTimeoutSeconds keeps `head` from a grant for `turn`.
-/// `holder` is the result of find_conflict_holder.
-bool has_standing_obstacle(const Traffic& traffic, const LaneEntry& head, const Turn& turn,
-                           const LaneEntry* holder) {
-  const auto is_timed_out = [&](const LaneEntry& entry) {
-    return entry.vehicle->count_standing_seconds(traffic.get_second()) >= kObstacleTimeoutSeconds;
-  };
-  if (holder != nullptr && is_timed_out(*holder)) return true;
+bool is_standing_obstacle(const Traffic& traffic, const LaneEntry& entry) {
+  return entry.vehicle->count_standing_seconds(traffic.get_second()) >= kObstacleTimeoutSeconds;
+}
+
+/// Whether the last entry of the lane after `turn` is behind `head`, and has stood for
+/// kObstacleTimeoutSeconds.
+bool is_ahead_of_standing_leader(const Traffic& traffic, const LaneEntry& head, const Turn& turn) {
   const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane);
   return !entries.empty() && is_ahead_of_leader(traffic.network, head, turn, entries.back()) &&
-         is_timed_out(entries.back());
+         is_standing_obstacle(traffic, entries.back());
 }
 
 }  // namespace
@@ -184,8 +183,15 @@ void JunctionControls::decide_grants(const Traffic& traffic, std::span<SignalEnt
     const std::optional<SignalState> signal = update_signal(traffic, junction, signals);
     if (!signal) continue;
     sort_heads(traffic, traffic.network.junctions[junction], *signal);
-    for (const Head& head : heads_) {
-      if (head.is_requesting && !head.is_obstructed && !must_yield(traffic, head))
+    for (Head& head : heads_) {
+      if (!head.is_requesting) continue;
+      bool is_yielding = false;
+      for (const Head& other : std::span(heads_.data(), &head)) {
+        if (!must_yield(traffic.network, head, other)) continue;
+        is_yielding = true;
+        head.has_standing_leader |= other.has_standing_leader;
+      }
+      if (!is_yielding && !head.is_obstructed)
         grant_turn(traffic, head, limits[traffic.get_index(*head.entry->vehicle)]);
     }
   }
@@ -293,14 +299,20 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
     if (is_overdue ||
         (head.is_requesting && is_clearing_junction(traffic, junction, signal, turn, standing_seconds))) {
       head.priority = kOverduePriority;
-      head.sequence = Sequence::kWaited;
+    }
+    // A phase of a fixed-time signal can be shorter than the timeout, so equal priorities count earlier
+    // phases too.
+    if (head.priority == kOverduePriority || (junction.control == JunctionControl::kFixedSignal &&
+                                              standing_seconds >= kFixedYieldTimeoutSeconds)) {
+      head.sequence = Sequence::kOverdue;
       head.order = -standing_seconds;
     }
     if (head.priority == kRedPriority || !head.is_requesting) continue;
     const LaneEntry* holder = find_conflict_holder(traffic, *head.entry->vehicle, turn);
     head.is_obstructed = holder != nullptr;
     // The obstacle can wait for a head that yields to this one, and no blocked cycle lists that dependency.
-    if (has_standing_obstacle(traffic, *head.entry, turn, holder)) head.priority = kRedPriority;
+    if (holder != nullptr && is_standing_obstacle(traffic, *holder)) head.priority = kRedPriority;
+    head.has_standing_leader = is_ahead_of_standing_leader(traffic, *head.entry, turn);
   }
   std::erase_if(heads_, [](const Head& head) { return head.priority == kRedPriority; });
   std::ranges::sort(heads_, {}, [](const Head& head) {
@@ -308,19 +320,19 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
   });
 }
 
-bool JunctionControls::must_yield(const Traffic& traffic, const Head& head) const {
-  const RoadNetwork& network = traffic.network;
-  return std::any_of(heads_.data(), &head, [&](const Head& other) {
-    const bool is_merge = network.turns[other.turn].to_lane == network.turns[head.turn].to_lane;
-    if (!is_merge && !do_turns_cross(network, head.turn, other.turn)) return false;
-    if (other.priority > head.priority) {
-      return other.is_requesting ||
-             other.distance_mm < (is_merge ? kMergeGapTicks : kCrossingGapTicks) * other.entry->step_mm;
-    }
-    if (is_merge && other.sequence == Sequence::kPlatoon && !other.is_obstructed) return true;
-    // Streams of equal priority cross in platoons, until the one that waits is overdue.
-    return other.is_requesting && (!other.is_obstructed || other.priority == kOverduePriority);
-  });
+bool JunctionControls::must_yield(const RoadNetwork& network, const Head& head, const Head& other) {
+  const bool is_merge = network.turns[other.turn].to_lane == network.turns[head.turn].to_lane;
+  // The standing leader of `other` can wait for a crossing head. A merging head would only queue behind it,
+  // and become the next such leader.
+  if (!is_merge && (other.has_standing_leader || !do_turns_cross(network, head.turn, other.turn)))
+    return false;
+  if (other.priority > head.priority) {
+    return other.is_requesting ||
+           other.distance_mm < (is_merge ? kMergeGapTicks : kCrossingGapTicks) * other.entry->step_mm;
+  }
+  if (is_merge && other.sequence == Sequence::kPlatoon && !other.is_obstructed) return true;
+  // Streams of equal priority cross in platoons, until the one that waits is overdue.
+  return other.is_requesting && (!other.is_obstructed || other.sequence == Sequence::kOverdue);
 }
 
 void JunctionControls::grant_turn(const Traffic& traffic, const Head& head, DrivingLimits& limits) {

@@ -39,8 +39,9 @@ class JunctionControls {
                      std::span<DrivingLimits> limits);
 
  private:
-  /// A head that has waited for a platoon, one that continues a platoon, and any other.
-  enum class Sequence : uint8_t { kWaited, kPlatoon, kOther };
+  /// A head past its yield timeout, one that has waited for a platoon, one that continues a platoon, and any
+  /// other.
+  enum class Sequence : uint8_t { kOverdue, kWaited, kPlatoon, kOther };
 
   /// The first vehicle of an approach that needs a grant, if it is near and has room beyond the junction.
   struct Head {
@@ -51,6 +52,9 @@ class JunctionControls {
     bool is_requesting = false;
     /// A vehicle on a conflicting turn is in its way.
     bool is_obstructed = false;
+    /// The last entry of the next lane has stood for the obstacle timeout, and is behind this head or behind
+    /// one that it yields to. Such a head gets no grant.
+    bool has_standing_leader = false;
     int32_t priority = 0;
     /// These two order equal priorities; the lowest is first.
     Sequence sequence = Sequence::kOther;
@@ -65,7 +69,8 @@ class JunctionControls {
   std::optional<SignalState> update_signal(const Traffic& traffic, uint32_t junction_index,
                                            std::span<SignalEntity> signals);
   void sort_heads(const Traffic& traffic, const Junction& junction, const SignalState& signal);
-  bool must_yield(const Traffic& traffic, const Head& head) const;
+  /// `other` precedes `head` in `heads_`.
+  static bool must_yield(const RoadNetwork& network, const Head& head, const Head& other);
   void grant_turn(const Traffic& traffic, const Head& head, DrivingLimits& limits);
 
   /// Pairs of a small ring, or kNoIndex, and a junction; ascending.

@@ -31,6 +31,24 @@ roads:
 )yaml" + std::string(other_sections);
 }
 
+/// Two roads that merge 40 m before a fixed-time signal, so that their zipper grants its turns without room.
+std::string format_merge_scenario(int west_lane_count, int green_seconds, int red_seconds) {
+  return format_exit_sections(300) + fmt::format(R"yaml(
+seed: 1
+duration: 3000
+roads:
+  - {{id: west, line: [[-300, 0], [0, 0]], oneway: true, lanes: {}}}
+  - {{id: side, line: [[0, -200], [0, 0]], oneway: true}}
+  - {{id: east, line: [[0, 0], [300, 0]], oneway: true}}
+junctions:
+  - {{id: signal, at: [40, 0], control: signal, phases: [{{roads: [east], duration: {}}}, {{duration: {}}}]}}
+vehicles:
+  - {{id: main, count: 60, from: [-180, 0], exits: [east-exit]}}
+  - {{id: joining, count: 10, from: [0, -180], exits: [east-exit], start: 60, end: 60}}
+)yaml",
+                                                 west_lane_count, green_seconds, red_seconds);
+}
+
 /// The number of vehicles of `flow` that do not arrive while a door in the middle of the bridge is closed.
 size_t count_trapped_vehicles(std::string_view flow) {
   TrafficRun run(format_bridge_scenario(fmt::format(R"yaml(
@@ -114,26 +132,20 @@ vehicles:
   }
 }
 
-// The lane after the merge is under 75 m, so the zipper grants its turns without room.
-TEST(KnownIssueTest, BothQueuesOfAMergeAdvanceBeforeAShortGreen) {
-  TrafficRun run(format_exit_sections(300) + R"yaml(
-seed: 1
-duration: 3000
-roads:
-  - {id: west, line: [[-300, 0], [0, 0]], oneway: true}
-  - {id: side, line: [[0, -200], [0, 0]], oneway: true}
-  - {id: east, line: [[0, 0], [300, 0]], oneway: true}
-junctions: [{id: signal, at: [40, 0], control: signal, phases: [{roads: [east], duration: 10}, {duration: 30}]}]
-vehicles:
-  - {id: main, count: 60, from: [-180, 0], exits: [east-exit]}
-  - {id: joining, count: 10, from: [0, -180], exits: [east-exit], start: 60, end: 60}
-)yaml");
+TEST(ShortBottlenecks, BothQueuesOfAMergeAdvanceBeforeAShortGreen) {
+  TrafficRun run(format_merge_scenario(1, 10, 30));
   run.enable_isolation_check(41);
-  const int32_t max_standing_seconds = measure_max_standing_seconds(run);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_standing_seconds, 150), "max_standing_seconds");
+  EXPECT_LE(measure_max_standing_seconds(run), 150);
 }
 
-TEST(KnownIssueTest, TheDirectionsOfABridgeAlternateAtAFixedTimeSignal) {
+// One car passes in each cycle of 18 s, so three lanes that interleave stand for 54 s each.
+TEST(KnownIssueTest, TheLanesOfAZipperInterleaveBeforeAVeryShortGreen) {
+  TrafficRun run(format_merge_scenario(2, 3, 15));
+  const int32_t max_standing_seconds = measure_max_standing_seconds(run);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_standing_seconds, 90), "max_standing_seconds");
+}
+
+TEST(ShortBottlenecks, TheDirectionsOfABridgeAlternateAtAFixedTimeSignal) {
   TrafficRun run(format_bridge_scenario(R"yaml(
 seed: 1
 junctions:
@@ -143,8 +155,7 @@ vehicles:
   - {id: westbound, count: 40, from: [200, 0], exits: [west-exit]}
 )yaml"));
   run.enable_isolation_check(41);
-  const int32_t max_standing_seconds = measure_max_standing_seconds(run);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_standing_seconds, 150), "max_standing_seconds");
+  EXPECT_LE(measure_max_standing_seconds(run), 150);
 }
 
 }  // namespace
