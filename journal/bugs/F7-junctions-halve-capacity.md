@@ -48,7 +48,7 @@ The tester of the fix (a model) found the first three, and a later one the fourt
 - **Cause.** A queue with exempt grants stood in a junction, and obstructed an overdue head. The other heads yielded to that one, although the queue waited for them.
   No blocked cycle has an edge for yielding, so nobody escaped or parked.
 - **Fix.** Nobody yields to a head that a vehicle has obstructed for 10 s without moving (`is_standing_obstacle`). That vehicle holds a conflict, or is the last of the next lane and behind the head;
-  the last section restricts the second case.
+  the last section changes both cases.
   An edge for the yielding was not added, since it would resolve the cycle only by an escape or by parking.
 - **Test.** `ShortBottlenecks.NoHeadYieldsToOneThatAStandingQueueObstructs`.
 
@@ -75,6 +75,9 @@ The tester of the fix (a model) found the first three, and a later one the fourt
   and became the next obstacle.
 - **Fix.** Heads for the same lane keep yielding, since they could only queue behind the obstacle, and `find_blocking_lane` has an edge for them. Crossing heads yield neither to the obstructed head
   nor to those that yield to it (`Head::has_standing_leader`).
-- **Test.** `ShortBottlenecks.BothQueuesOfAMergeAdvanceBeforeAShortGreen`.
-- **Open.** With exempt grants, the lanes alternate in groups of about seven cars before a very slow bottleneck. With 3 s of green in 18 s, a car stands for 250 s; in release ea1c0f74, for 50 s.
-  The total time is the same. No fix was tried. `KnownIssueTest.TheLanesOfAZipperInterleaveBeforeAVeryShortGreen` is expected to fail.
+- **The same fault at a crossing.** Random merges showed it with only that fix: two queues took turns holding the conflicts of a far-side turn, which stood for 975 s instead of 95 s.
+  A holder's timeout is now 90 s (`kHolderTimeoutSeconds`), which exceeds a usual red. A longer red can still show it.
+- **Cost.** The rare deadlock above lasts 90 s instead of 10 s: one of its networks takes 513 s instead of 437 s.
+- **Tests.** `ShortBottlenecks.BothQueuesOfAMergeAdvanceBeforeAShortGreen` and `AFarSideTurnCrossesTwoQueuesBeforeAShortGreen`.
+- **Open.** With exempt grants, the lanes alternate in groups of seven or more cars before a very slow bottleneck. With 3 s of green in 18 s, a car stands for 250 s; in release ea1c0f74, for 50 s.
+  With 2 s in 62 s, 1,360 s and 240 s. The total time is the same. No fix was tried. `KnownIssueTest.TheLanesOfAZipperInterleaveBeforeAVeryShortGreen` is expected to fail.

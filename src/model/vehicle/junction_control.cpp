@@ -16,8 +16,11 @@ constexpr int32_t kFixedYieldTimeoutSeconds = 90;
 constexpr int32_t kRoundaboutYieldTimeoutSeconds = 12;
 /// A head waits this long for a platoon of equal priority that merges into the same lane.
 constexpr int32_t kPlatoonTimeoutSeconds = 12;
-/// No crossing head yields to one that waits for a vehicle which has stood for this long.
+/// No crossing head yields to one that waits for a leader which has stood for this long.
 constexpr int32_t kObstacleTimeoutSeconds = 10;
+/// Nobody yields to a head whose conflict holder has stood for this long. It exceeds a usual red, during
+/// which other heads would become the next holders.
+constexpr int32_t kHolderTimeoutSeconds = 90;
 constexpr int32_t kOverduePriority = kMaxTurnPriority + 1;
 
 /// Whether the head before `turn` is near the stop line, and plans to take it.
@@ -116,8 +119,8 @@ bool is_ahead_of_leader(const RoadNetwork& network, const LaneEntry& head, const
   return gap_mm < (turn.is_zipper != 0 ? 1 - head.vehicle->length_mm : 0);
 }
 
-bool is_standing_obstacle(const Traffic& traffic, const LaneEntry& entry) {
-  return entry.vehicle->count_standing_seconds(traffic.get_second()) >= kObstacleTimeoutSeconds;
+bool is_standing_obstacle(const Traffic& traffic, const LaneEntry& entry, int32_t timeout_seconds) {
+  return entry.vehicle->count_standing_seconds(traffic.get_second()) >= timeout_seconds;
 }
 
 /// Whether the last entry of the lane after `turn` is behind `head`, and has stood for
@@ -125,7 +128,7 @@ bool is_standing_obstacle(const Traffic& traffic, const LaneEntry& entry) {
 bool is_ahead_of_standing_leader(const Traffic& traffic, const LaneEntry& head, const Turn& turn) {
   const std::span<const LaneEntry> entries = traffic.lanes.find_entries(turn.to_lane);
   return !entries.empty() && is_ahead_of_leader(traffic.network, head, turn, entries.back()) &&
-         is_standing_obstacle(traffic, entries.back());
+         is_standing_obstacle(traffic, entries.back(), kObstacleTimeoutSeconds);
 }
 
 }  // namespace
@@ -311,7 +314,8 @@ void JunctionControls::sort_heads(const Traffic& traffic, const Junction& juncti
     const LaneEntry* holder = find_conflict_holder(traffic, *head.entry->vehicle, turn);
     head.is_obstructed = holder != nullptr;
     // The obstacle can wait for a head that yields to this one, and no blocked cycle lists that dependency.
-    if (holder != nullptr && is_standing_obstacle(traffic, *holder)) head.priority = kRedPriority;
+    if (holder != nullptr && is_standing_obstacle(traffic, *holder, kHolderTimeoutSeconds))
+      head.priority = kRedPriority;
     head.has_standing_leader = is_ahead_of_standing_leader(traffic, *head.entry, turn);
   }
   std::erase_if(heads_, [](const Head& head) { return head.priority == kRedPriority; });

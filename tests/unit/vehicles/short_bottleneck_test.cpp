@@ -138,6 +138,24 @@ TEST(ShortBottlenecks, BothQueuesOfAMergeAdvanceBeforeAShortGreen) {
   EXPECT_LE(measure_max_standing_seconds(run), 150);
 }
 
+// The queues of both eastbound lanes reach into the junction, and hold the conflicts of the far-side turn.
+TEST(ShortBottlenecks, AFarSideTurnCrossesTwoQueuesBeforeAShortGreen) {
+  TrafficRun run(kRemoteLevel + R"yaml(
+seed: 100
+duration: 9000
+roads:
+  - {id: west, line: [[-300, 0], [-36, 0], [0, 0]], speed_limit: 13.9, lanes: 2, priority: 5}
+  - {id: side, line: [[-36, -200], [-36, 0]], speed_limit: 13.9}
+  - {id: east, line: [[0, 0], [300, 0]], speed_limit: 13.9}
+junctions: [{id: signal, at: [38, 0], control: signal, phases: [{roads: [east], duration: 5}, {duration: 30}]}]
+vehicles:
+  - {id: main, count: 100, from: [-280, 0], to: [300, 0]}
+  - {id: joining, count: 10, from: [-36, -180], to: [300, 0], start: 60, end: 60}
+  - {id: opposite, count: 10, from: [270, 0], to: [-36, -200], start: 60, end: 60}
+)yaml");
+  EXPECT_LE(measure_max_standing_seconds(run), 150);
+}
+
 // One car passes in each cycle of 18 s, so three lanes that interleave stand for 54 s each.
 TEST(KnownIssueTest, TheLanesOfAZipperInterleaveBeforeAVeryShortGreen) {
   TrafficRun run(format_merge_scenario(2, 3, 15));
