@@ -190,7 +190,7 @@ The queues' rules, the allocator and the audits have changed too. What does the 
 
 `benchmarks/evacuation_benchmark.py --agents 5000000 --retain-ticks 1000` on 64 virtual two-core machines with TLS, three coordinators of four cores, and a client of eight that read a box of 300 m twice per second.
 Each column is one run, on its own machines, whose speeds differ. Machines' shares are from `/proc/stat`, and the rest from traces of 6 to 8 s. The full size of 400 machines was not run with this code.
-All 296,990 digests of the first job equal those of `throng reference`. REFERENCE2
+All digests of both jobs, 296,990 and 293,016, equal those of `throng reference`.
 
 **The limit** is the job's agent-steps at the shard tasks' cost at the peak, on all 128 cores. It leaves out the start, the comparison, the network and the order of the ticks.
 

@@ -6,4 +6,5 @@
 - **Fix:** Without a cluster ID, no status is confirmed while the nodes hold an unlisted run.
 - **Test:** `UnlistedRunsTest.AClusterWithoutAnIdAwaitsTheManifestOfAnUnlistedRun`.
 - **Cost:** A first submission that fails halfway leaves the status unconfirmed until the next one, or until that run is deleted.
+  So does the loss of etcd and of all manifests before the cluster has its ID. Of 8,000 new seeds at commit b78b3e9a, three failed, all with an unlisted run and without an ID (2000029, 2010256 and 2050883): the simulator's client submits again only after a confirmed status.
 - **Wrong guess:** A fix of [the two cluster IDs](two-cluster-ids.md) made the seed pass, but only by changing its schedule.

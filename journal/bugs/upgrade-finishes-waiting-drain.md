@@ -1,11 +1,10 @@
-# An upgrade turned a waiting drain into a finished one
+# An upgrade turned a waiting drain into a finished one (open)
 
 - **Found by:** the tester of the fix (a model). It was a regression of [drained-nodes-take-both-copies](drained-nodes-take-both-copies.md).
 - **How it showed:** Under commit eac698f, a drain of one of two nodes waited for another host, and runs still finished. After the upgrade, `submit` exited with 3.
 - **Cause:** Releases before ea1c0f74 stored no `unfinished_drains`, so all their drains counted as finished, and those nodes got no records.
-- **Fix:** The leader reopens the drain of a node whose first heartbeat has no cluster ID, if the node has runs or the cluster has no ID either.
-  It does the same for its members when it restores a drain list without an ID. With enough other hosts, the drain finishes again.
-- **Cost:** Until then, such a node can get records if other hosts fail, as in those releases. That includes a node that was drained while it was down since the upgrade.
+- **Failed fix:** 6801a09d reopened the drain of a node whose first heartbeat had no cluster ID. Its tester (a model) showed that finished drains were reopened too. Two drained nodes that started first
+  then took both copies of a run, whose ticks were unreadable once those nodes were removed. That is worse than a halt, so this part is undone.
 - **Rejected:** Reopening all drains at the upgrade. Nodes that were drained and erased long ago would be awaited again.
-- **Limit:** A node without any run that starts after the cluster has its ID looks like an erased one, and needs `cluster drain --undo`.
-- **Tests:** `DrainedNodeTest.AnUpgradeDoesNotFinishAWaitingDrain` and `NodesStayDrainedAfterAnUpgradeWhetherTheyRunOrNot`.
+- **Remedy:** `cluster drain --undo`, which the changelog names.
+- **Tests:** `KnownIssueTest.AnUpgradeDoesNotFinishAWaitingDrain` is expected to fail. `DrainedNodeTest.DrainedNodesThatStartFirstAfterAnUpgradeStayDrained` guards against the failed fix.

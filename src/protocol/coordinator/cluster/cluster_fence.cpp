@@ -48,7 +48,6 @@ bool ClusterFence::admit_node(const wire::Envelope& envelope) {
   if (!has_unidentified_data || is_transient_ || run_table_.is_node_known(node) ||
       leadership_.get_state().admits_unknown_directories()) {
     refused_nodes_.erase(node);
-    reopen_earlier_drain(envelope.heartbeat());
     return true;
   }
   if (leadership_.is_leader() && refused_nodes_.insert(node).second) {
@@ -60,15 +59,6 @@ bool ClusterFence::admit_node(const wire::Envelope& envelope) {
         node, envelope.sender());
   }
   return false;
-}
-
-void ClusterFence::reopen_earlier_drain(const wire::Heartbeat& heartbeat) {
-  if (!leadership_.is_leader()) return examined_nodes_.clear();
-  const NodeId node{heartbeat.node()};
-  // Once the cluster has an ID, an empty directory is that of an erased node.
-  if (examined_nodes_.insert(node).second &&
-      (heartbeat.has_unidentified_data() || leadership_.get_cluster_id() == 0))
-    run_table_.reopen_drain(node);
 }
 
 bool ClusterFence::admit_unidentified_nodes() {

@@ -30,9 +30,6 @@ class ClusterFence {
   void update_identity(bool is_run_list_complete);
 
  private:
-  /// Releases without cluster IDs did not store whether a drain had finished. Such a drain counts as finished
-  /// until its node sends a heartbeat without an ID, because that node may have been erased.
-  void reopen_earlier_drain(const wire::Heartbeat& heartbeat);
   /// For the leader of a cluster without an ID: adopts the ID that most nodes with data have, or else
   /// `followed_cluster_id_`, or offers them the proposed one.
   void choose_cluster_id(bool is_run_list_complete);
@@ -60,8 +57,6 @@ class ClusterFence {
   Term followed_term_{};
   uint64_t followed_cluster_id_ = 0;
   std::set<NodeId> refused_nodes_;
-  /// The nodes that reopen_earlier_drain has handled in this term.
-  std::set<NodeId> examined_nodes_;
   bool has_logged_tie_ = false;
 };
 

@@ -230,13 +230,6 @@ void RunTable::finish_drain(NodeId node) {
     state.set_drain_version(state.drain_version() + 1);
 }
 
-void RunTable::reopen_drain(NodeId node) {
-  if (!list_finished_drains().contains(node)) return;
-  wire::ClusterState& state = leadership_.edit_state();
-  state.add_unfinished_drains(node);
-  state.set_drain_version(state.drain_version() + 1);
-}
-
 void RunTable::set_may_lack_writes(bool may_lack_writes) {
   if (leadership_.get_state().may_lack_writes() == may_lack_writes) return;
   leadership_.edit_state().set_may_lack_writes(may_lack_writes);

@@ -114,10 +114,8 @@ class RunTable {
   void expire_node(NodeId node);
   /// A new drain is unfinished.
   void set_draining(NodeId node, bool is_draining, int64_t unix_time_us);
-  /// These do nothing unless `node` is draining.
+  /// Does nothing unless `node` is draining.
   void finish_drain(NodeId node);
-  /// Only for a drain of a release that did not store whether it had finished.
-  void reopen_drain(NodeId node);
   void set_may_lack_writes(bool may_lack_writes);
   /// Returns false, and changes nothing, unless `list` is later than the state's and of this cluster. A list
   /// without an ID counts only for a store that lacked the nodes.

@@ -16,10 +16,7 @@ void NodeRegistry::accept_node_list(NodeId node, const wire::NodeList& node_list
   if (run_table_.restore_drain_list(node_list.drain_list())) {
     spdlog::warn("node {} has a later list of draining nodes than the metadata store; it is now [{}]", node,
                  fmt::join(node_list.drain_list().nodes(), ", "));
-    for (const auto& [id, member] : membership_.get_members()) {
-      run_table_.add_known_node(id);
-      if (node_list.drain_list().cluster_id() == 0) run_table_.reopen_drain(id);
-    }
+    for (const auto& [id, member] : membership_.get_members()) run_table_.add_known_node(id);
   }
 }
 
