@@ -253,7 +253,7 @@ the shares are of each build's profile, and the first profile is of a comparison
 
 - **At the peak, noise.** Tasks take 63% of the cores, and the tunnels and the kernel 8%. With every idle moment used, the first 505 s would still take 390. The slowest node changes with every few rounds, and more slack [costs a deeper halo](pipeline.md).
 - **In the queues, the depth of the halo.** The variant made 290 ticks/s on 40 owners while the baseline made 255 on 11, with two thirds of the agents. On forks at tick 80,000, rounds of 2 ticks gave 254 ticks/s on 60 owners,
-  rounds of 10 gave 168 on 18, and the planner's own choice 164 and 256. Those ran for only 1,100 to 1,900 ticks, including their first maps. So the queues' 306 s hold a sixth of the steps, and no further machine shortens them.
+  rounds of 10 gave 168 on 18, and the planner's own choice 164 and 256. Those ran for only 1,100 to 1,900 ticks, including their first maps, and their digests were not compared with the reference. So the queues' 306 s hold a sixth of the steps, and no further machine shortens them.
 - **Twice the limit is therefore out of reach while both runs keep pace:** 390 s for the peak and 306 for the queues are 2.3 times the limit already. It needs fewer ticks or a shorter reach in calm queues, which are changes of the rules.
 - **`compare`** needs one request per node for many samples, or a reduction on the nodes. Neither is built.
 - **Not changed:** smaller or larger batches in the tail ([2% in an earlier test](pipeline.md)); giving the variant more nodes early, which gains up to 85 s if it is the longer run and loses as much otherwise.

@@ -36,17 +36,28 @@ SIMULATION_TEST(UnclaimedWorldTest, OnlyAnUploadedFileThatNoRunNamesIsRemoved) {
   EXPECT_TRUE(disk.has_path(claimed_path));
 }
 
-TEST(UnclaimedWorldTest, AFileExpiresAnHourAfterItsLastUpload) {
+SIMULATION_TEST(UnclaimedWorldTest, AWorldFileThatNoRunNamesIsRemoved) {
+  TestCluster cluster({2, 2, 1});
+  const auto path = put_world(cluster, cluster.reference.get_definition().world_hash,
+                              cluster.reference.get_world()->get_file().get_bytes());
+  cluster.run_for(30min);
+  ASSERT_EQ(cluster.collect_records(), "");
+  restart_cluster(cluster, [] {});
+  cluster.run_for(1min);
+  EXPECT_FALSE(cluster.get_coordinators()[0].disk.has_path(path));
+}
+
+TEST(UnclaimedWorldTest, AFileExpiresHalfAnHourAfterItsLastUpload) {
   constexpr int64_t kMinuteUs = 60'000'000;
   SimulatedDisk disk;
   const auto path = get_cached_world_path("/worlds", {1, 1});
-  for (const int64_t minute : {0, 50}) {
+  for (const int64_t minute : {0, 20}) {
     mark_unclaimed_file(disk, "/worlds", {1, 1}, minute * kMinuteUs);
     disk.replace_file(path, Bytes{1});
   }
-  remove_unclaimed_files(disk, "/worlds", {}, 109 * kMinuteUs, disk.get_available_bytes("/worlds"));
+  remove_unclaimed_files(disk, "/worlds", {}, 49 * kMinuteUs, disk.get_available_bytes("/worlds"));
   EXPECT_TRUE(disk.has_path(path));
-  remove_unclaimed_files(disk, "/worlds", {}, 110 * kMinuteUs, disk.get_available_bytes("/worlds"));
+  remove_unclaimed_files(disk, "/worlds", {}, 50 * kMinuteUs, disk.get_available_bytes("/worlds"));
   EXPECT_TRUE(disk.list_directory("/worlds").empty());
 }
 

@@ -7,7 +7,7 @@ namespace throng {
 namespace {
 
 constexpr std::string_view kUnclaimedMarkerExtension = ".throng-unclaimed";
-constexpr Duration kUnclaimedFileTimeout = std::chrono::hours(1);
+constexpr Duration kUnclaimedFileTimeout = std::chrono::minutes(30);
 /// While the disk has no space for the largest world file.
 constexpr Duration kLowSpaceUnclaimedFileTimeout = std::chrono::seconds(30);
 constexpr uint64_t kLowSpaceBytes = uint64_t{4} << 30;
